@@ -15,7 +15,9 @@ from harness import Deployment, assert_idle_until, run_cli, start_cli, start_dev
 from coreguard import Client, Cursor, ExpiredCursorError, Import, InvalidDataError, UnavailableError
 from coreguard.codec import encode_int, encode_list
 from coreguard.listing import HolderCount, Listing, _request_held, _request_page
+from coreguard.lookup import request_lookups
 from coreguard.order import sort_by_imports
+from coreguard.progress import get_progress_callbacks
 from coreguard.report import Position
 from coreguard.search import fetch_header
 from coreguard.transport import Connection
@@ -456,3 +458,35 @@ async def test_sigterm_on_a_full_pipe_leaves_no_partial_line_of_the_cli(devnet, 
         process.terminate()
         process.wait(60)
         assert process.stdout.read()[-2:] == "}\n"
+
+
+@pytest.mark.parametrize("fault", ["expiring_pages", "slow_lookup"])
+async def test_lister_of_invented_reports_does_not_prolong_a_listing(
+    devnet, client, receipt, monkeypatch, fault
+):
+    peers, position, liar = client._peers, receipt.report.position, devnet.get_validator(0)
+
+    async def request_page(connection, core, slots, after, **options):
+        if connection._validator != liar:
+            return await _request_page(connection, core, slots, after, **options)
+        start = int.from_bytes(after.report_hash) + 1 if after else 1
+        return [Position(slots.start, (start + index).to_bytes(32)) for index in range(4096)]
+
+    async def look_up_reports(peers, connection, kind, keys):
+        if connection._validator == liar and fault == "slow_lookup":
+            while True:
+                await asyncio.sleep(0.1)
+                for callback in get_progress_callbacks():
+                    callback(5_000)
+        return await request_lookups(peers, connection, kind, keys)
+
+    monkeypatch.setattr("coreguard.listing._request_page", request_page)
+    monkeypatch.setattr("coreguard.listing.request_lookups", look_up_reports)
+    if fault == "expiring_pages":
+        monkeypatch.setattr("coreguard.listing.MAX_CLOCK_SKEW_MS", 1 << 60)
+    listing = Listing(peers, [1], is_complete=False)
+    slots = range(position.anchor_slot, position.anchor_slot + 1)
+    async with asyncio.timeout(60):
+        listed = [each async for batch, _ in listing.fetch_batches(slots, 0) for each in batch]
+    assert position in listed
+    assert listing._excluded_validators <= {liar}

@@ -1,6 +1,8 @@
 """Lookups of a certified package whose hash other reports repeat, with faulty validators."""
 
 import asyncio
+import json
+from contextlib import closing
 from dataclasses import replace
 from pathlib import Path
 from tempfile import TemporaryDirectory
@@ -73,21 +75,23 @@ def compute_uniform_root(leaf, leaf_count):
     return compute_hash(b"node" + b"".join(compute_uniform_root(leaf, n) for n in counts))
 
 
-def build_zero_shards(export_count):
-    """Returns the bundle shard, segment shards and erasure leaf of 8 zero bytes, at R = 4."""
-    bundle_shard, segment_shard = bytes(2), bytes(SEGMENT_SIZE // 4)
+def build_zero_shards(export_count, bundle_shard):
+    """Returns the bundle shard, segment shards and erasure leaf of four equal parts, at R = 4."""
+    segment_shard = bytes(SEGMENT_SIZE // 4)
     count = get_segment_shard_count(export_count)
     leaf = compute_hash(bundle_shard) + compute_uniform_root(segment_shard, count)
     return bundle_shard, segment_shard * count, leaf
 
 
-def sign_false_report(devnet, report, nonce=0, slot_offset=0, lookup_byte=0, **changes):
+def sign_false_report(
+    devnet, report, nonce=0, slot_offset=0, lookup_byte=0, bundle_shard=bytes(2), **changes
+):
     """Returns a valid guarantee with the package hash of `report` and with zero shards."""
     report, anchor_slot = replace(report, **changes), report.anchor_slot + slot_offset
-    *_, leaf = build_zero_shards(report.export_count)
+    *_, leaf = build_zero_shards(report.export_count, bundle_shard)
     digest = bytes(4 + 32 + 32 + 8 + 2 + 4) + encode_compact(report.export_count)
     fields = [
-        report.package_hash + encode_int(8, 4),
+        report.package_hash + encode_int(4 * len(bundle_shard), 4),
         compute_uniform_root(leaf, 9) + encode_int(9, 2),
         encode_int(nonce, 32) + encode_int(report.export_count, 2),
         report.anchor + encode_int(anchor_slot, 4),
@@ -102,11 +106,11 @@ def sign_false_report(devnet, report, nonce=0, slot_offset=0, lookup_byte=0, **c
     return Guarantee(report, anchor_slot, signatures)
 
 
-async def push_shards(devnet, guarantees, indices=RUNNING_INDICES):
+async def push_shards(devnet, guarantees, indices=RUNNING_INDICES, bundle_shard=bytes(2)):
     """Makes the validators of `indices` assure `guarantees` (CE 204)."""
 
     async def push_shard(connection, index, guarantee):
-        bundle_shard, segment_shards, leaf = build_zero_shards(guarantee.report.export_count)
+        _, segment_shards, leaf = build_zero_shards(guarantee.report.export_count, bundle_shard)
         shard_index = devnet.network.parameters.get_shard_index(guarantee.report.core, index)
         justification = b"".join(
             bytes([count == 1]) + compute_uniform_root(leaf, count)
@@ -258,3 +262,29 @@ async def test_resubmission_after_the_signing_window_gets_the_certified_receipt(
         Client(network) as client,
     ):
         assert (await client.submit_package(package, timeout_secs=20)).report == report
+
+
+async def test_rpc_status_subscription_reports_a_lasting_dispute(devnet, report):
+    package = devnet.build_package(CORE, b"never sent", anchor_slot=report.anchor_slot)
+    # Both bundles start with the package, and neither is valid.
+    shard = package.encoding + bytes(len(package.encoding) % 2)
+    guarantees = [
+        sign_false_report(devnet, report, nonce, bundle_shard=shard, package_hash=package.hash)
+        for nonce in range(2)
+    ]
+    await push_shards(devnet, guarantees, bundle_shard=shard)
+    method, params = "coreguard_subscribePackageStatus", [f"0x{package.hash.hex()}"]
+    request = json.dumps({"jsonrpc": "2.0", "id": 1, "method": method, "params": params})
+    reader, writer = await asyncio.open_connection("127.0.0.1", devnet.get_validator(0).port)
+    async with asyncio.timeout(60):
+        with closing(writer):
+            writer.write(
+                b"GET / HTTP/1.1\r\nHost: localhost\r\nUpgrade: websocket\r\n"
+                b"Connection: Upgrade\r\nSec-WebSocket-Version: 13\r\n"
+                b"Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n"
+            )
+            await reader.readuntil(b"\r\n\r\n")
+            # A text frame with a 16-bit length and a zero mask.
+            writer.write(b"\x81\xfe" + len(request).to_bytes(2) + bytes(4) + request.encode())
+            await reader.readuntil(b'"error":')
+            assert b"signed different reports" in await reader.readuntil(b"}")

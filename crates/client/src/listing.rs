@@ -231,7 +231,10 @@ impl Client {
                 self.call::<ListGuarantees>(peer, &request).await.ok()?;
             let is_ordered = entries.is_sorted_by(|left, right| left < right)
                 && entries.first().is_none_or(|first| Some(*first) > request.after);
-            (is_synced && is_ordered).then_some((lister, entries))
+            // A follower verifies no entry before its boundary, so those could fill pages without end.
+            let anchor_slots = request.first_slot..request.end_slot;
+            let is_in_range = entries.iter().all(|entry| anchor_slots.contains(&entry.anchor_slot));
+            (is_synced && is_ordered && is_in_range).then_some((lister, entries))
         };
         let responses = Fanout::new(listers.iter().copied().map(fetch_page), 2 * page_count + 2);
         let pages = responses.collect_answers(page_count).await;

@@ -283,6 +283,10 @@ impl Backend {
                     state = fetched;
                     send_change(&state).await?;
                 }
+                // It can last as long as the package is retained.
+                Err(error @ Error::Client(coreguard_client::Error::Disputed(_))) => {
+                    return Err(error.into());
+                }
                 Err(error) => tracing::debug!(%error, "retrying the lookup of a subscription"),
             }
             if let (PackageState::Guaranteed(guarantee), None) = (&state, &submission)

@@ -11,6 +11,7 @@ from itertools import compress, pairwise
 from .clock import fetch_confirmed_slot
 from .codec import Reader, decode_exact, encode_int, encode_option
 from .errors import CoreguardError, IncompleteListingError, InvalidDataError, UnavailableError
+from .hedging import cancel_tasks, run_hedged
 from .lookup import KeyKind, fetch_confirmed_validators, request_lookups
 from .network import MAX_CLOCK_SKEW_MS, Parameters, Validator
 from .peers import Peers
@@ -23,6 +24,8 @@ _PAGE_LENGTH = 4096
 _MAX_PAGE_SIZE = 3 + _PAGE_LENGTH * 36
 _MAX_SCANNED_ENTRIES = 1 << 20
 _MAX_CHECK_LENGTH = 512
+_HEDGED_LOOKUP_LENGTH = 256
+_LOOKUP_HEDGE_DELAY_SECS = 2.0
 _PREDECESSOR_TIMEOUT_SECS = 5.0
 _STRAGGLER_TIMEOUT_SECS = 0.5
 # Seals name the reports that these listers omit.
@@ -110,15 +113,19 @@ async def fetch_sealed_guarantees(
     peers: Peers, core: int, positions: set[Position]
 ) -> dict[Position, Guarantee]:
     """Returns the guarantees of `core` among `positions`, which may include false ones."""
+    guarantees = await _poll_guarantees(peers, positions)
+    return {p: g for p, g in guarantees.items() if p in positions and g.report.core == core}
+
+
+async def _poll_guarantees(peers: Peers, positions: set[Position]) -> dict[Position, Guarantee]:
     parameters = peers.network.parameters
     guarantees: dict[Position, Guarantee] = {}
     if not positions:
         return guarantees
 
-    async def request_missing(connection: Connection, _: Validator) -> None:
-        hashes = [each.report_hash for each in positions - guarantees.keys()]
-        for found in await request_lookups(peers, connection, KeyKind.REPORT_HASH, hashes):
-            guarantees.update((each.report.position, each) for each in found)
+    async def request_missing(connection: Connection, validator: Validator) -> None:
+        missing = positions - guarantees.keys()
+        guarantees.update(await _request_guarantees(peers, missing, connection, validator))
 
     # Two thirds of the validators include an honest holder of every certified report.
     answer_count, required_count = 0, parameters.validator_count - parameters.max_faulty_count
@@ -127,10 +134,43 @@ async def fetch_sealed_guarantees(
         async for _ in replies:
             answer_count += 1
             if answer_count == required_count or positions <= guarantees.keys():
-                return {
-                    p: g for p, g in guarantees.items() if p in positions and g.report.core == core
-                }
+                return guarantees
     raise UnavailableError(f"{answer_count} synced validators answer, expected {required_count}")
+
+
+async def _request_guarantees(
+    peers: Peers, positions: Collection[Position], connection: Connection, _: Validator
+) -> dict[Position, Guarantee]:
+    hashes = [each.report_hash for each in positions]
+    lookups = await request_lookups(peers, connection, KeyKind.REPORT_HASH, hashes)
+    return {each.report.position: each for found in lookups for each in found}
+
+
+async def _fetch_listed(
+    peers: Peers, lister: Validator, positions: Sequence[Position]
+) -> dict[Position, Guarantee]:
+    """Asks `lister` for the guarantees of `positions`, and the others too if it is slow."""
+    request = partial(_request_guarantees, peers, positions)
+
+    async def fetch_from_others() -> dict[Position, Guarantee]:
+        while True:
+            await asyncio.sleep(_LOOKUP_HEDGE_DELAY_SECS)
+            with suppress(UnavailableError):
+                others = (each for each in await peers.fetch_current_validators() if each != lister)
+                # One validator sends those that exist, so that a slow link carries them only twice.
+                fetch = partial(peers.query_validator, request=request)
+                [found] = await run_hedged(peers.sort_validators(others), fetch)
+                return found | await _poll_guarantees(peers, set(positions) - found.keys())
+
+    tasks = [
+        asyncio.create_task(each)
+        for each in (peers.query_validator(lister, request), fetch_from_others())
+    ]
+    try:
+        done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+        return done.pop().result()
+    finally:
+        await cancel_tasks(tasks)
 
 
 async def count_holders(peers: Peers, positions: Sequence[Position]) -> dict[Position, HolderCount]:
@@ -307,7 +347,7 @@ class Listing:
             for validator, page in pages.items():
                 positions = [each for each in page if last is None or each <= last]
                 try:
-                    await self._add_guarantees(guarantees, validator, positions)
+                    await self._add_guarantees(guarantees, validator, positions, last)
                 except CoreguardError:
                     self._excluded_validators.add(validator)
                     break
@@ -349,28 +389,29 @@ class Listing:
         )
 
     async def _add_guarantees(
-        self, guarantees: dict[Position, Guarantee], lister: Validator, page: Sequence[Position]
+        self,
+        guarantees: dict[Position, Guarantee],
+        lister: Validator,
+        page: Sequence[Position],
+        last: Position | None,
     ) -> None:
         positions = [each for each in page if each not in guarantees and self._is_selected(each)]
         parameters = self._parameters
-
-        async def request_guarantees(connection: Connection, _: Validator) -> None:
-            hashes = [position.report_hash for position in positions]
-            lookups = await request_lookups(self._peers, connection, KeyKind.REPORT_HASH, hashes)
-            # An older report may have expired by the lister's clock since it was listed.
+        for start in range(0, len(positions), _HEDGED_LOOKUP_LENGTH):
+            batch = positions[start : start + _HEDGED_LOOKUP_LENGTH]
+            found = await _fetch_listed(self._peers, lister, batch)
+            # An older report may have expired by the lister's clock since it was listed. The next
+            # page starts after `last`, so that must exist, or invented pages would never end.
             skew_slots = MAX_CLOCK_SKEW_MS // parameters.slot_ms + 1
             retained_slot = parameters.get_current_slot() + skew_slots
-            for position, found in zip(positions, lookups, strict=True):
-                report = found[0].report if found else None
-                if report and report.position == position and report.core in self._cores:
-                    guarantees[position] = found[0]
-                elif parameters.get_retention_end_slot(position.anchor_slot) > retained_slot:
+            for position in batch:
+                end_slot = parameters.get_retention_end_slot(position.anchor_slot)
+                if position in found and found[position].report.core in self._cores:
+                    guarantees[position] = found[position]
+                elif position == last or end_slot > retained_slot:
                     raise InvalidDataError(
                         f"listed report 0x{position.report_hash.hex()} has no matching guarantee"
                     )
-
-        if positions:
-            await self._peers.query_validator(lister, request_guarantees)
 
 
 async def _request_page(

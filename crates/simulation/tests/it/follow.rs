@@ -18,7 +18,7 @@ use coreguard_client::{
 use coreguard_network::simulation::Link;
 use coreguard_protocol::{
     ChainView, Public, RootIdentifier, SegmentTreeRoot, Slot, WorkPackageHash, codec,
-    messages::{ListResponse, Seal, kind},
+    messages::{ListPosition, ListResponse, MAX_LISTED_GUARANTEES, Seal, kind},
 };
 use coreguard_runtime::TokioClock;
 use coreguard_simulation::{
@@ -658,5 +658,37 @@ fn live_package_does_not_pass_older_ones_while_no_slot_closes() {
         for package in [older, live] {
             assert_eq!(follower.next_package().await.unwrap().package_hash(), package.hash());
         }
+    });
+}
+
+#[test]
+fn nearby_lister_of_invented_reports_before_the_boundary_stops_no_follower() {
+    run_with(ClusterConfig::new(1, 6), async |cluster| {
+        let mut follower = resume_from(cluster, &create_cursor(cluster, None));
+        assert_eq!(collect_hashes(cluster, &mut follower, 40).await, []);
+        for host in 1..6 {
+            cluster
+                .network
+                .set_link(host, Link { delay: Duration::from_millis(100), ..cluster.link });
+        }
+        let next_index = AtomicUsize::new(1);
+        cluster.get_host(0).behavior.lock().rewrite = Some(Box::new(move |context, message| {
+            if context.kind != kind::LIST_GUARANTEES || context.is_initiator {
+                return Some(message);
+            }
+            let entries = Vec::from_iter((0..MAX_LISTED_GUARANTEES).map(|_| {
+                let mut hash = [0; 32];
+                hash[..8]
+                    .copy_from_slice(&next_index.fetch_add(1, Ordering::Relaxed).to_be_bytes());
+                ListPosition { anchor_slot: 0, report_hash: hash.into() }
+            }));
+            Some(codec::encode(&ListResponse { is_synced: true, entries }))
+        }));
+        let next_package = tokio::spawn(async move { follower.next_package().await });
+        cluster.wait_slots(2).await;
+        let package = certify_small(cluster, 0).await;
+        cluster.wait_slots(6).await;
+        assert!(next_package.is_finished());
+        assert_eq!(next_package.await.unwrap().unwrap().package_hash(), package.hash());
     });
 }
