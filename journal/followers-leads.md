@@ -16,9 +16,12 @@ All runs used unchanged processes of commit 940aae5. The finds are in `checks/bu
 
 In 8 of those 26 lotteries some validators made fewer than their two tickets. Several networks shared six CPUs, so late proofs are the likely cause, but the logs were not checked.
 
-## Untried leads
+## Leads
 
-1. A status subscription now retries every error of its lookup, also one that lasts, such as a disputed hash. It may stay silent forever.
+Those without a result are untried.
+
+1. A status subscription now retries every error of its lookup, also one that lasts, such as a disputed hash. It may stay silent forever. Fixed: `bug-rpc-status-subscription-hides-dispute.md`.
 2. After three of six disks were wiped, an audit of an import by hash took 9 s instead of 1 s once the parent had expired. `follow --audit` would pay that for each such package.
-3. A syncing validator whose clock is 5,000 s ahead showed its newest cell as empty, and not as unknown.
+3. A syncing validator whose clock is 5,000 s ahead showed its newest cell as empty, and not as unknown. Fixed: `bug-dashboard-empty-cell-while-syncing.md`.
 4. The dashboard's page in a browser, the lottery on full disks and under clock steps, and DNS names in the Python client were not tried.
+5. Both clients count a successor without the shard as a denial if its predecessor does not answer. With over a third in a handover, that could give `is_certified: false` for a certified package.

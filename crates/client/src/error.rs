@@ -98,7 +98,8 @@ pub enum Error {
 }
 
 impl Error {
-    /// Returns whether this error of an audit proves that the package's signers are faulty.
+    /// Returns whether this error of an audit proves that the package's signers are faulty. For
+    /// `FalseMapping`, it may instead be the signers of a false report that they imported.
     pub fn is_guarantor_fault(&self) -> bool {
         matches!(
             self,
