@@ -215,11 +215,11 @@ impl ScheduleComparison {
             ScheduleFetcher { endpoint: endpoint.clone(), schedule: schedule.clone(), class };
         let current_epoch = chain.parameters().get_epoch_index(chain.get_current_slot());
         voters.shuffle(&mut self.rng);
-        for peer in voters.iter().take(SAMPLE_SIZE) {
-            if let Err(error) = fetcher.fetch_epochs(peer, 0..current_epoch.saturating_add(1)).await
-            {
-                tracing::debug!(peer = %peer.id, %error, "cannot fetch the later schedule records");
-            }
+        let fetch_records = |peer| fetcher.fetch_epochs(peer, 0..current_epoch.saturating_add(1));
+        // Concurrently, so that a peer that sends one record per request delays nothing.
+        let results = join_all(voters.iter().take(SAMPLE_SIZE).map(fetch_records)).await;
+        for error in results.into_iter().filter_map(Result::err) {
+            tracing::debug!(%error, "cannot fetch the later schedule records from a peer");
         }
         let result = run_durable_write(move || log.replace_records(&schedule)).await;
         tracing::error!(

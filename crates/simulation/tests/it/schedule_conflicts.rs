@@ -10,6 +10,7 @@ use coreguard_protocol::{
     ChainView, RecordList, Schedule, ScheduleRecord, Slot, Validator, development,
 };
 use coreguard_simulation::{Cluster, ClusterConfig, HostIndex};
+use coreguard_store::FileSystem;
 use futures::FutureExt;
 
 use crate::support::*;
@@ -130,9 +131,17 @@ fn split_is_repaired_only_towards_a_record_of_two_thirds() {
             }
             let restarted = restart_exited(cluster, 30).await;
             if 3 * minority_count > validator_count {
-                return assert_eq!(restarted, [0; 0]);
+                assert_eq!(restarted, [0; 0]);
+                // The operator guide's procedure.
+                cluster.kill(0..minority_count);
+                for host in 0..minority_count {
+                    cluster.get_host(host).disk.remove("/data/logs/schedule".as_ref()).unwrap();
+                }
+                cluster.restart(0..minority_count).await;
+                cluster.wait_slots(3).await;
+            } else {
+                assert_eq!(restarted, Vec::from_iter(0..minority_count));
             }
-            assert_eq!(restarted, Vec::from_iter(0..minority_count));
             assert!(cluster.list_hosts().all(|host| has_true_records(cluster, host)));
             let packages = [certify_small(cluster, 0).await];
             cluster.wait_slots(1).await;
