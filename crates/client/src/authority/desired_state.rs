@@ -137,8 +137,19 @@ impl DesiredState<ValidatorEntry> {
         let apply_lookup = |(index, (entry, lookup)): (usize, (_, Lookup))| {
             let ValidatorEntry { ed25519, bandersnatch, address } = entry;
             // A successor takes the IP version of its predecessor.
-            let previous = scheduled.get(index).map(|old| old.address.into());
-            let lookup = lookup.and_then(|addresses| HostPort::select_address(addresses, previous));
+            let previous = scheduled.get(index).map(|old| SocketAddr::from(old.address));
+            let lookup = lookup.and_then(|addresses| {
+                let selected = HostPort::select_address(addresses, previous)?;
+                // A lookup succeeds even if only one of its A and AAAA queries does.
+                if address.to_literal().is_none()
+                    && previous.is_some_and(|previous| previous.is_ipv6() != selected.is_ipv6())
+                {
+                    return Err(io::Error::other(format!(
+                        "it gives {selected}, but only a literal address changes the IP version"
+                    )));
+                }
+                Ok(selected)
+            });
             let address = match (lookup, scheduled.iter().find(|old| old.ed25519 == ed25519)) {
                 (Ok(resolved), _) => resolved.into(),
                 (Err(error), Some(old)) => {

@@ -10,9 +10,10 @@ use coreguard_protocol::{
 };
 use coreguard_request::methods::OfferSchedule;
 use futures::future::join_all;
+use parking_lot::Mutex;
 use tokio::{sync::OnceCell, time::Instant};
 
-use crate::{Client, Error};
+use crate::{Client, Error, client::REQUEST_TIMEOUT};
 
 /// The outcome of [`Client::exchange_records`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,6 +41,28 @@ pub(super) struct Answer {
     clock_reading: (Duration, Instant),
     is_scheduled: bool,
     end_epoch: EpochIndex,
+}
+
+/// Limits for how long validators that lack records prolong an exchange. They also get the records
+/// from their peers, and a liar can claim to lack the whole history in every exchange.
+#[derive(Default)]
+struct OfferDeadline {
+    holder_indices: BTreeSet<ValIndex>,
+    /// Set once a quorum holds every record.
+    deadline: Option<Instant>,
+}
+
+impl OfferDeadline {
+    fn add_holder(&mut self, index: ValIndex, quorum: usize) {
+        self.holder_indices.insert(index);
+        if self.holder_indices.len() >= quorum {
+            self.deadline.get_or_insert(Instant::now() + REQUEST_TIMEOUT);
+        }
+    }
+
+    fn has_passed(&self) -> bool {
+        self.deadline.is_some_and(|deadline| deadline <= Instant::now())
+    }
 }
 
 /// Returns the median of what the clocks of `answers` read now, to within the duration of a request.
@@ -77,10 +100,14 @@ impl Client {
 
     /// As [`Self::exchange_records`], also with the keys and addresses of `target`.
     pub(super) async fn exchange_with_all(&self, target: &Roster) -> Vec<Answer> {
-        let announcements = &OnceCell::new();
+        let (announcements, deadline) = (&OnceCell::new(), &Mutex::default());
         let exchange = |contact| async move {
             let answer = self.pull_records(contact, announcements).await?;
-            Some(Answer { end_epoch: self.offer_records(&answer).await?, ..answer })
+            let end_epoch = self.offer_records(&answer, deadline).await?;
+            if end_epoch == self.schedule.end_epoch() {
+                deadline.lock().add_holder(answer.index, self.parameters().quorum());
+            }
+            Some(Answer { end_epoch, ..answer })
         };
         let contacts = self.list_contacts(target).await;
         join_all(contacts.into_iter().map(exchange)).await.into_iter().flatten().collect()
@@ -143,18 +170,22 @@ impl Client {
     }
 
     /// Returns where the validator's durable schedule ends, or `None` if it refuses the records.
-    async fn offer_records(&self, answer: &Answer) -> Option<EpochIndex> {
+    async fn offer_records(
+        &self,
+        answer: &Answer,
+        deadline: &Mutex<OfferDeadline>,
+    ) -> Option<EpochIndex> {
         let mut peer_end = answer.end_epoch;
         loop {
             // The last record is offered even if it is held, so that a different one is noticed.
             let own_end = self.schedule.end_epoch();
             let records = self.schedule.get_record_message(peer_end.min(own_end - 1));
-            if records.0.is_empty() {
+            let Some(offered_end) = records.0.last().map(|last| last.record.epochs().end) else {
                 return Some(peer_end);
-            }
+            };
             let (peer, offer) = (answer.validator.to_peer(), codec::encode(&records));
             let new_end = self.call::<OfferSchedule>(peer, &offer).await.ok()?;
-            if new_end >= own_end || new_end <= peer_end {
+            if new_end >= own_end || new_end < offered_end || deadline.lock().has_passed() {
                 return Some(new_end).filter(|&end| end <= self.schedule.end_epoch());
             }
             peer_end = new_end;

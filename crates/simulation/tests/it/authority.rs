@@ -19,18 +19,18 @@ use coreguard_client::{
     Client, ClientConfig,
     authority::{Authority, AuthorityError, Change, DesiredState, Planner, prove_possession},
 };
-use coreguard_network::simulation::get_address;
+use coreguard_network::simulation::{Link, get_address};
 use coreguard_protocol::{
     ChainView, Proposal, Reason, RecordList, Schedule, ScheduleRecord, ValIndex, Validator,
     codec::{self, Encode},
     development,
     hex::to_hex,
-    messages::{CustodyStatus, kind},
+    messages::{CustodyStatus, NodeStatus, kind},
 };
 use coreguard_runtime::TokioClock;
 use coreguard_simulation::{Cluster, ClusterConfig, HostIndex, get_builder_key};
 use tempfile::TempDir;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::support::*;
 
@@ -618,5 +618,53 @@ fn schedule_continues_after_an_interrupted_proposal_has_invalidated_the_desired_
             assert!(status.borrow().desired_state_error.is_some());
         };
         run_beside(&mut authority, &state_path, check_records).await;
+    });
+}
+
+#[test]
+fn validator_that_acknowledges_records_slowly_does_not_delay_the_authority() {
+    for epochs_per_offer in [1, 32] {
+        run_with_operator(async |cluster, _| {
+            (0..1_000).for_each(|_| cluster.append_record(1, |_| {}));
+            cluster.publish_schedule().await;
+            let link = Link { delay: Duration::from_millis(400), ..cluster.link };
+            cluster.network.set_link(5, link);
+            let mut end_epoch = 2_u32;
+            cluster.get_host(5).behavior.lock().rewrite =
+                Some(Box::new(move |context, message| {
+                    Some(match context.kind {
+                        kind::GET_NODE_STATUS if !context.is_initiator => {
+                            let status = codec::decode(&message).unwrap();
+                            codec::encode(&NodeStatus { schedule_end_epoch: 2, ..status })
+                        }
+                        kind::OFFER_SCHEDULE if !context.is_initiator => {
+                            end_epoch += epochs_per_offer;
+                            codec::encode(&end_epoch)
+                        }
+                        _ => message,
+                    })
+                }));
+            let start_instant = Instant::now();
+            cluster.publish_schedule().await;
+            assert!(start_instant.elapsed().as_secs() < 12, "{:?}", start_instant.elapsed());
+        });
+    }
+}
+
+#[test]
+fn failed_query_for_the_scheduled_ip_version_moves_no_validator() {
+    run_with_operator(async |cluster, operator| {
+        let (client, records_path, state_path) = operator.prepare_process(cluster).await;
+        write_dns_name(&state_path, get_address(5));
+        let mut authority =
+            Authority::open(client.clone(), operator.planner.clone(), records_path).unwrap();
+        let ipv6 = "[2001:db8::5]:9000".parse().unwrap();
+        authority.set_resolver(Arc::new(move |_| Box::pin(ready(Ok(vec![ipv6])))));
+        authority.run_once(&state_path).await.unwrap();
+        let record = client.schedule().get_last_record();
+        assert_eq!(
+            (record.first_epoch, &record.roster.validators),
+            (2, &operator.state.validators)
+        );
     });
 }
