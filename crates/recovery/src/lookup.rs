@@ -100,6 +100,13 @@ impl Recovery {
         let mut candidates = self.plan(holders, Policy::Staggered, poll.sample_size, reply_len);
         candidates.plan.round_trip = round_trip;
         self.gather(candidates, &mut poll, options.deadline).await;
+        // Two thirds include an honest holder of every certified package, so a guarantee that cannot
+        // be verified must not veto their answers.
+        for search in searches {
+            if search.responders.len() >= self.parameters().two_thirds() {
+                search.unknown_epoch = None;
+            }
+        }
     }
 
     pub(crate) async fn request_lookups(

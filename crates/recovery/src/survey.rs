@@ -12,7 +12,7 @@ use std::{
 };
 
 use coreguard_protocol::{
-    Parameters, Slot, ValIndex, VerifiedGuarantee,
+    Parameters, Public, Slot, ValIndex, VerifiedGuarantee,
     messages::{GuaranteeKey, ListPosition, MAX_HOLDINGS, SurveyRequest},
 };
 use coreguard_request::{gather::Failure, methods::SurveyKey};
@@ -41,6 +41,9 @@ pub(crate) struct Survey<'a> {
     recovery: &'a Recovery,
     fetch: Fetch,
     next_request: Option<SurveyRequest>,
+    /// Peers that have filled a page with a position that has no guarantee. They count as silent,
+    /// since they could prolong the survey without end, and R validators may all lie.
+    dropped_peers: BTreeSet<Public>,
     /// Whether so many validators were silent that a certified report may be absent.
     pub is_incomplete: bool,
 }
@@ -57,6 +60,7 @@ impl<'a> Survey<'a> {
         Self {
             recovery,
             fetch: fetch.clone(),
+            dropped_peers: BTreeSet::new(),
             is_incomplete: false,
             next_request: Some(SurveyRequest { key, after }),
         }
@@ -67,7 +71,8 @@ impl<'a> Survey<'a> {
         &mut self,
     ) -> Result<Option<Vec<(VerifiedGuarantee, Tally)>>, Error> {
         let Some(request) = self.next_request else { return Ok(None) };
-        let (parameters, pages) = (self.recovery.parameters(), self.request_pages(request).await?);
+        let parameters = self.recovery.parameters();
+        let (peers, pages) = self.request_pages(request).await?;
         self.is_incomplete |=
             count_silent(parameters, &pages) >= parameters.confirmation_threshold();
         let (tallies, last) = tally_pages(parameters, &pages);
@@ -82,6 +87,18 @@ impl<'a> Survey<'a> {
         if guarantees.iter().zip(&tallies).any(is_missing) {
             return Err(Error::Unreachable);
         }
+        let false_positions = BTreeSet::from_iter(guarantees.iter().zip(&tallies).filter_map(
+            |(guarantee, &(position, _))| {
+                let guarantee = guarantee.as_ref().filter(|found| request.key.is_match(found));
+                (guarantee.map(ListPosition::from) != Some(position)).then_some(position)
+            },
+        ));
+        for (peer, (_, page)) in peers.into_iter().zip(&pages) {
+            if page.len() >= MAX_HOLDINGS && page.iter().any(|each| false_positions.contains(each))
+            {
+                self.dropped_peers.insert(peer);
+            }
+        }
         let candidates =
             guarantees.into_iter().zip(tallies).filter_map(|(guarantee, (_, tally))| {
                 Some((guarantee.filter(|guarantee| request.key.is_match(guarantee))?, tally))
@@ -89,10 +106,15 @@ impl<'a> Survey<'a> {
         Ok(Some(candidates.collect()))
     }
 
-    async fn request_pages(&self, request: SurveyRequest) -> Result<Vec<Page>, Error> {
+    /// Returns the peers that answer, and the page of each.
+    async fn request_pages(
+        &self,
+        request: SurveyRequest,
+    ) -> Result<(Vec<Public>, Vec<Page>), Error> {
         let (recovery, parameters) = (self.recovery, self.recovery.parameters());
-        let holders =
+        let mut holders =
             recovery.rank_assurers(parameters.get_epoch_index(request.after.anchor_slot))?;
+        holders.retain(|holder| !self.dropped_peers.contains(&holder.id.0));
         let get_wait = |answer_count, _| {
             let silent_count = usize::from(parameters.validator_count) - answer_count;
             match request.key {
@@ -110,7 +132,8 @@ impl<'a> Survey<'a> {
             let is_needed = page_count.fetch_add(page.is_ok().into(), Ordering::Relaxed)
                 < parameters.recovery_threshold();
             let is_down = recovery.inner.endpoint.get_peer_state(&holder.id).is_unreachable;
-            page.map_err(|failure| if is_down && !is_needed { Failure::Skipped } else { failure })
+            page.map(|page| (holder.id.0, page))
+                .map_err(|failure| if is_down && !is_needed { Failure::Skipped } else { failure })
         };
         let pages = recovery
             .take_census(holders, true, self.fetch.deadline.get(), get_wait, request_page)
@@ -118,7 +141,7 @@ impl<'a> Survey<'a> {
         if pages.len() < parameters.recovery_threshold() {
             Err(Error::Unreachable)
         } else {
-            Ok(pages)
+            Ok(pages.into_iter().map(|(validator, (peer, page))| (peer, (validator, page))).unzip())
         }
     }
 
@@ -147,9 +170,18 @@ fn tally_pages(
     pages: &[Page],
 ) -> (Vec<(ListPosition, Tally)>, Option<ListPosition>) {
     let threshold = parameters.recovery_threshold();
-    let mut page_ends: Vec<ListPosition> =
-        pages.iter().filter_map(|(_, page)| page.get(MAX_HOLDINGS - 1).copied()).collect();
-    page_ends.sort_unstable();
+    let ends_by_page = BTreeSet::from_iter(
+        pages
+            .iter()
+            .filter_map(|(validator, page)| Some((*page.get(MAX_HOLDINGS - 1)?, *validator))),
+    );
+    // Each index counts once, with its first end, so that `last` is always among the tallies.
+    let mut ended_indices = BTreeSet::new();
+    let page_ends = Vec::from_iter(
+        ends_by_page
+            .into_iter()
+            .filter_map(|(end, index)| ended_indices.insert(index).then_some(end)),
+    );
     // Up to here, one of any R holders has listed its report. Fewer peers cannot slow the survey.
     let last = page_ends.get(threshold - 1).copied();
 

@@ -14,6 +14,7 @@ mod exclusions;
 mod failover;
 mod false_assurances;
 mod false_listings;
+mod false_lookups;
 mod false_mappings;
 mod faulty_third;
 mod final_answers;
