@@ -6,6 +6,8 @@ An independent tester of lying validators found it, with `byzantine/endless_surv
 
 **Fix.** A key whose full page has a position without a matching guarantee is not asked again in that survey. It counts as silent, so an honest one that is dropped after a timeout is never counted as a denial. Each index counts once towards the R.
 
-**Test.** `endless_survey_pages_of_a_third_fail_no_read`.
+In Python, one liar could prolong a survey that finds no certified report until its timeout. It now continues after a full page only if that validator supplies the guarantee of its last position.
 
-**Cost.** None without liars. Each page that they add costs a failed lookup, and drops at least one of them.
+**Test.** `endless_survey_pages_of_a_third_fail_no_read` and `test_survey_ends_despite_endless_invented_pages`.
+
+**Cost.** In Python, one lookup per full page. In Rust, each page that liars add costs a failed lookup, and drops at least one of them.

@@ -20,4 +20,4 @@ Every `loop` and `while` of the node, the clients and the authority was listed. 
 | Copying guarantees, merging ticket pools, confirming a handover | Each turn needs a new verified item, or one that is proven excluded. |
 | Comparing recent listings, `select_listed` | A page limit, or at least one slot per turn |
 | Statuses of a submission, group updates, forwarded uploads | The package's or the call's deadline |
-| Python's survey, while it finds no certified report | Only the caller's timeout. A liar's endless pages delay an `UnavailableError`, but each validator has its own cursor, so they hide no report. |
+| Python's survey, while it finds no certified report | It had only the caller's timeout, and is fixed: see `bug-endless-survey-stops-read.md`. |

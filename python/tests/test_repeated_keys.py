@@ -17,6 +17,7 @@ from coreguard.crypto import compute_hash
 from coreguard.failover import wait_for_signable_slot
 from coreguard.merkle import _get_siblings, get_segment_shard_count
 from coreguard.network import Parameters
+from coreguard.survey import Survey
 from coreguard.transport import Connection, get_alpn
 
 CORE, OTHER_CORE = 0, 1
@@ -218,6 +219,24 @@ async def test_faulty_third_does_not_change_the_result(devnet, report, fault):
         Client(network) as client,
     ):
         assert (await client.find_guarantee(report.package_hash)).report == report
+
+
+async def test_survey_ends_despite_endless_invented_pages(devnet, report):
+    class EndlessPages:
+        anchor_slot = 0
+
+        def __iter__(self):
+            self.anchor_slot += 1
+            prefix = encode_int(self.anchor_slot, 4)
+            yield encode_list(prefix + bytes([byte]) * 32 for byte in range(256))
+
+    async with (
+        devnet.mock_validators([PUSHER_INDEX], DENIALS | {225: EndlessPages()}) as (network, _),
+        Client(network) as client,
+    ):
+        survey = Survey(client._peers, await client._peers.fetch_holders(0), report.package_hash)
+        assert not all([await survey.fetch_pages() for _ in range(10)])
+    assert survey.list_candidates() == [report.position]
 
 
 async def test_faulty_third_is_not_believed_while_the_others_are_unreachable(devnet, report):

@@ -4,7 +4,8 @@ from collections import defaultdict
 from collections.abc import Collection, Iterable
 
 from .codec import decode_exact
-from .lookup import KeyKind
+from .errors import InvalidDataError
+from .lookup import KeyKind, request_lookups
 from .network import Validator
 from .peers import Holder, Peers
 from .report import Position
@@ -50,6 +51,7 @@ class Survey:
             for position in page:
                 self.holders_by_position[position].update(self._holders_by_validator[validator])
             if len(page) == _PAGE_LENGTH and page[-1] > cursor:
+                await self._verify_position(connection, page[-1])
                 self._cursors[validator] = page[-1]
             else:
                 del self._cursors[validator]
@@ -81,6 +83,16 @@ class Survey:
         max_faulty_count = self._peers.network.parameters.max_faulty_count
         candidates = (each for each, count in holder_counts.items() if count > max_faulty_count)
         return sorted(candidates, key=lambda each: (-holder_counts[each], each))
+
+    async def _verify_position(self, connection: Connection, position: Position) -> None:
+        """Raises unless the validator has its guarantee. Invented pages would never end."""
+        kind, key, hashes = self._key[0], self._key[1:], [position.report_hash]
+        [found] = await request_lookups(self._peers, connection, KeyKind.REPORT_HASH, hashes)
+        for report in (each.report for each in found):
+            report_key = (report.hash, report.package_hash, report.segments_root)[kind]
+            if (report.position, report_key) == (position, key):
+                return
+        raise InvalidDataError(f"listed report 0x{position.report_hash.hex()} has no guarantee")
 
     def _list_pending_validators(self, anchor_slot: int | None) -> list[Validator]:
         return [
