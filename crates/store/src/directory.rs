@@ -243,6 +243,10 @@ impl NamedFile {
         self.file.sync().with_path(&self.path)
     }
 
+    pub fn discard_range(&self, range: std::ops::Range<u64>) -> Result<(), Error> {
+        self.file.discard_range(range).with_path(&self.path)
+    }
+
     pub fn prefetch_range(&self, range: std::ops::Range<u64>) {
         self.file.prefetch_range(range);
     }

@@ -49,6 +49,8 @@ fn maintain(store: &Store, chain: &Chain, expired_anchor_end: Slot, is_save_due:
         // A disk that is too full for the roots must still be emptied.
         store.expired_roots().save_expiring(expired_anchor_end),
         store.expire(expired_anchor_end),
+        // It has room for them now.
+        store.expired_roots().save_expiring(expired_anchor_end),
         // A package imports only from those that are retained at its anchor slot.
         store
             .expired_roots()

@@ -54,6 +54,7 @@ struct Disk {
     removal_hook: fn(),
     sync_hook: Arc<dyn Fn() + Send + Sync>,
     operation_count: u64,
+    discarded_bytes: u64,
     /// Handles that were opened before the latest crash fail.
     crash_count: u64,
     rng: ChaCha8Rng,
@@ -88,6 +89,7 @@ impl MemoryFileSystem {
             removal_hook: || (),
             sync_hook: Arc::new(|| ()),
             operation_count: 0,
+            discarded_bytes: 0,
             crash_count: 0,
             rng: ChaCha8Rng::seed_from_u64(seed),
         })))
@@ -180,6 +182,11 @@ impl MemoryFileSystem {
     /// Returns the number of mutating operations attempted so far, syncs included.
     pub fn get_operation_count(&self) -> u64 {
         self.0.lock().operation_count
+    }
+
+    /// Returns the total length of all ranges passed to [`File::discard_range`].
+    pub fn get_discarded_bytes(&self) -> u64 {
+        self.0.lock().discarded_bytes
     }
 
     /// Returns the total length of all files.
@@ -396,6 +403,15 @@ impl File for MemoryFile {
             inode.unreadable_blocks.retain(|block| block * BLOCK_LEN < len);
             inode.data.resize(len, 0);
             inode.truncated_len = Some(inode.truncated_len.unwrap_or(len).min(len));
+            Ok(())
+        })
+    }
+
+    fn discard_range(&self, range: Range<u64>) -> io::Result<()> {
+        self.access(|disk, inode| {
+            disk.begin_operation(FaultKind::Halt)?;
+            inode.write(&vec![0; (range.end - range.start) as usize], range.start as usize);
+            disk.discarded_bytes += range.end - range.start;
             Ok(())
         })
     }

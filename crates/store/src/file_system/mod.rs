@@ -86,6 +86,12 @@ pub trait File: Send + Sync {
     /// Makes the content and length durable (`fdatasync`).
     fn sync(&self) -> io::Result<()>;
 
+    /// Frees the disk blocks of `range`, which then reads as zeros. Its bounds are multiples of 4,096.
+    /// A file system without holes does nothing.
+    fn discard_range(&self, _range: Range<u64>) -> io::Result<()> {
+        Ok(())
+    }
+
     /// Starts to read `range` into the page cache, without waiting for it.
     fn prefetch_range(&self, _range: Range<u64>) {}
 

@@ -166,6 +166,10 @@ impl File for MonitoredFile {
             .monitor(|| self.inner.sync().and_then(|()| self.paths.check_file(&self.path, self.id)))
     }
 
+    fn discard_range(&self, range: Range<u64>) -> io::Result<()> {
+        self.failures.monitor(|| self.inner.discard_range(range))
+    }
+
     fn prefetch_range(&self, range: Range<u64>) {
         self.inner.prefetch_range(range);
     }

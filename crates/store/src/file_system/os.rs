@@ -162,6 +162,16 @@ impl File for OsFile {
     }
 
     #[cfg(target_os = "linux")]
+    fn discard_range(&self, range: std::ops::Range<u64>) -> io::Result<()> {
+        use rustix::fs::{FallocateFlags, fallocate};
+        let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+        match fallocate(&self.file, flags, range.start, range.end - range.start) {
+            Err(rustix::io::Errno::OPNOTSUPP) => Ok(()),
+            result => Ok(result?),
+        }
+    }
+
+    #[cfg(target_os = "linux")]
     fn prefetch_range(&self, range: std::ops::Range<u64>) {
         advise_range(&self.file, range, rustix::fs::Advice::WillNeed);
     }

@@ -14,7 +14,7 @@ use crate::directory::SECTIONS;
 use crate::error::WithPath;
 use crate::sections::{Location, get_section_name};
 
-/// The state file with the `anchor_slot_end` of the last expiry that removed a section.
+/// The state file with the `anchor_slot_end` of the last expiry that removed a section or a shard.
 const EXPIRED_END_STATE: &str = "expired-end";
 const CHECKPOINT_ROW_LEN: usize = 4 + 8 + 4 + 4;
 
@@ -60,8 +60,7 @@ impl Store {
         let Ok(end) = checkpoint.try_get_u64().map(Location) else { return Ok(true) };
         let mut writer = self.writer.lock();
         let record_counts = self.count_records_before(end, writer.unconfirmed_batch)?;
-        let saved_end = self.files.read_state(EXPIRED_END_STATE).ok().flatten();
-        let expired_end = saved_end.and_then(|mut value| value.try_get_u32().ok()).unwrap_or(0);
+        let expired_end = self.read_expired_end();
         let mut has_lost = false;
         for mut row in checkpoint.chunks_exact(CHECKPOINT_ROW_LEN) {
             let (section, salt) = (row.get_u32(), row.get_u64());
@@ -135,6 +134,12 @@ impl Store {
         // The next start may have a later last section. A full disk creates none.
         let _ = self.save_scrub_state();
         Ok(())
+    }
+
+    /// Returns the value of the last [`Self::save_expired_end`], or 0 if it is unreadable.
+    pub(super) fn read_expired_end(&self) -> u32 {
+        let saved_end = self.files.read_state(EXPIRED_END_STATE).ok().flatten();
+        saved_end.and_then(|mut value| value.try_get_u32().ok()).unwrap_or(0)
     }
 
     /// Tells the next start that sections before `anchor_slot_end` are absent by expiry.

@@ -11,7 +11,7 @@ mod scrub;
 mod write;
 
 use std::collections::BTreeSet;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -56,6 +56,8 @@ pub struct Store {
     /// Expired sections whose files still exist.
     pending_removals: Mutex<BTreeSet<u32>>,
     relocations: Mutex<Relocations>,
+    /// Shards anchored before this slot may have been discarded from sections that still exist.
+    discarded_anchor_end: AtomicU32,
     files: Arc<StateFiles>,
     signing_log: Arc<SigningLog>,
 }
@@ -107,9 +109,11 @@ impl Store {
             initial_anchor_limit: OnceLock::new(),
             pending_removals: Mutex::default(),
             relocations: Mutex::default(),
+            discarded_anchor_end: 0.into(),
             files: Arc::new(StateFiles::new(directory.clone(), header.salt)),
             signing_log: Arc::new(SigningLog::open(directory, header.salt)?),
         };
+        store.discarded_anchor_end.store(store.read_expired_end(), Ordering::SeqCst);
         // A disk that refuses writes can still serve reads. `append` and `maintain` retry this
         // step and return its error.
         let _ = store.finish_recovery(&mut store.writer.lock());

@@ -102,7 +102,7 @@ impl Store {
     }
 
     /// A cached handle may date from a time when the file system was read-only.
-    fn open_for_writing(&self, section: u32) -> Result<NamedFile, Error> {
+    pub(super) fn open_for_writing(&self, section: u32) -> Result<NamedFile, Error> {
         self.sections.directory.open(&get_section_name(section))
     }
 

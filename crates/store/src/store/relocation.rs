@@ -5,11 +5,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{ControlFlow, Range};
+use std::sync::atomic::Ordering;
 
 use super::Store;
 use super::read::select_current;
 use super::write::Duplicates;
+use crate::aligned::DIRECT_ALIGNMENT;
 use crate::index::SlotRow;
+use crate::record::CHECKSUM_LEN;
 use crate::sections::Location;
 use crate::{Error, Record, StoredRecord};
 
@@ -29,6 +32,8 @@ pub struct Relocations {
     searched_slot_end: u32,
     /// The sections with an expired backfilled record.
     sections: BTreeMap<u32, Stage>,
+    /// Those of them whose expired shards were discarded.
+    discarded_sections: BTreeSet<u32>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -53,12 +58,21 @@ impl Store {
     pub fn relocate_records(&self, anchor_slot_end: u32) -> Result<(), Error> {
         self.find_backfilled_sections(anchor_slot_end)?;
         let stages = self.relocations.lock().sections.clone();
-        let mut remaining_batch_count = MAX_BATCH_COUNT;
+        let mut discard_result = Ok(());
         for (section, mut stage) in stages {
             if stage == Stage::Unexamined && self.writer.lock().is_closed(section) {
                 stage = self.examine_section(section)?;
                 self.relocations.lock().sections.insert(section, stage);
             }
+            let is_due = matches!(stage, Stage::Copying { due_slot, .. } if due_slot <= anchor_slot_end);
+            if (is_due || stage == Stage::Copied) && self.write_failures.is_failing() {
+                discard_result =
+                    discard_result.and(self.discard_expired_shards(section, anchor_slot_end));
+            }
+        }
+        let stages = self.relocations.lock().sections.clone();
+        let mut remaining_batch_count = MAX_BATCH_COUNT;
+        for (section, mut stage) in stages {
             while let Stage::Copying { due_slot, .. } = stage
                 && due_slot <= anchor_slot_end
                 && remaining_batch_count > 0
@@ -68,7 +82,35 @@ impl Store {
                 self.relocations.lock().sections.insert(section, stage);
             }
         }
-        Ok(())
+        discard_result
+    }
+
+    /// Frees the whole disk blocks of the shards in `section` that are anchored before `anchor_slot_end`,
+    /// so that a full disk has room for the copies and the checkpoint. The heads stay, because the
+    /// checkpoint counts them.
+    fn discard_expired_shards(&self, section: u32, anchor_slot_end: u32) -> Result<(), Error> {
+        if self.relocations.lock().discarded_sections.contains(&section) {
+            return Ok(());
+        }
+        self.discarded_anchor_end.fetch_max(anchor_slot_end, Ordering::SeqCst);
+        let (file, block_len) = (self.open_for_writing(section)?, DIRECT_ALIGNMENT as u64);
+        self.sections.scan(get_range_from(Location::new(section, 0)), |record| {
+            let range = record.get_blocks_range();
+            // Without its last checksum, a section would look truncated.
+            let end = range.end.saturating_sub(CHECKSUM_LEN as u64) / block_len * block_len;
+            let range = range.start.next_multiple_of(block_len)..end;
+            if record.entry.anchor_slot < anchor_slot_end && !range.is_empty() {
+                file.discard_range(range)?;
+            }
+            Ok(())
+        })?;
+        self.relocations.lock().discarded_sections.insert(section);
+        self.save_expired_end(anchor_slot_end)
+    }
+
+    /// Returns whether a shard of `anchor_slot` that fails its checksum has expired, and is no damage.
+    pub(super) fn may_be_discarded(&self, anchor_slot: u32) -> bool {
+        anchor_slot < self.discarded_anchor_end.load(Ordering::SeqCst)
     }
 
     /// Returns the sections whose unexpired records all have a durable copy in a later one.
@@ -105,6 +147,7 @@ impl Store {
             }
         }
         relocations.sections.retain(|section, _| table.contains_key(section));
+        relocations.discarded_sections.retain(|section| table.contains_key(section));
         relocations.searched_slot_end = anchor_slot_end;
         Ok(())
     }

@@ -84,6 +84,7 @@ impl Store {
             report.byte_count += len;
             match damage {
                 None => self.damage.lock().remove(row.location),
+                Some(Damage::Shard) if self.may_be_discarded(row.anchor_slot) => {}
                 Some(damage) if self.sections.is_retained(row.location) => {
                     self.damage.lock().insert(row.location, row.get_position(), damage);
                     report.damaged_count += 1;

@@ -56,3 +56,24 @@ fn each_root_whose_shard_was_held_is_kept_and_no_other() {
     assert_eq!(find_roots(&store, &records[0])[0], expected);
     assert!(find_roots(&store, &records[2]).iter().all(BTreeSet::is_empty));
 }
+
+#[test]
+fn roots_that_a_full_disk_refuses_are_served_and_saved_later() {
+    let (disk, records) = (MemoryFileSystem::new(1), create_records(20, 1));
+    let store = open_store(&disk);
+    append_and_maintain(&store, &records);
+    let assert_roots = |store: &Store| {
+        for record in &records {
+            assert_eq!(find_roots(store, record)[0], [record.entry.segments_root].into());
+        }
+    };
+    disk.set_fault(Some(Fault { kind: FaultKind::NoSpace, after_operations: 0 }));
+    store.expired_roots().save_expiring(20).unwrap_err();
+    store.expire(20).unwrap();
+    assert!(list_all(&store).is_empty());
+    assert_roots(&store);
+    disk.set_fault(None);
+    store.expired_roots().save_expiring(20).unwrap();
+    disk.crash();
+    assert_roots(&open_store(&disk));
+}

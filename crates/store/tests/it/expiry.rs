@@ -223,3 +223,57 @@ fn a_section_with_a_record_that_cannot_be_copied_is_kept() {
         );
     }
 }
+
+/// Returns a store whose first section is due for relocation in slot 21, and its records.
+fn create_backfilled_store(disk: &MemoryFileSystem) -> (Store, [Record; 4]) {
+    let (store, records) = (open_store(disk), [80, 0, 1, 100].map(|slot| create_sized_record(slot, 0)));
+    records.chunks(1).for_each(|batch| store.append(batch).unwrap());
+    (store, records)
+}
+
+fn finish_relocation(store: &Store) {
+    store.relocate_records(21).unwrap();
+    store.confirm_checkpoint(&store.encode_checkpoint().unwrap());
+    store.expire(21).unwrap();
+    assert_eq!(list_all(store).len(), 2);
+}
+
+#[test]
+fn a_read_continues_after_the_relocation_of_its_record() {
+    let (store, records) = create_backfilled_store(&MemoryFileSystem::new(1));
+    let [retained, expired] = [0, 1].map(|index| find_report(&store, &records[index]).unwrap());
+    finish_relocation(&store);
+    assert_eq!(store.read_shard(&retained).ok(), records[0].shard);
+    assert!(matches!(store.read_shard(&expired), Err(Error::Expired { .. })));
+}
+
+#[test]
+fn a_lookup_continues_after_the_relocation_of_its_record() {
+    let (store, records) = create_backfilled_store(&MemoryFileSystem::new(1));
+    let mut matches = store.iterate_matches(Key::Report(records[0].entry.report_hash), 0).unwrap();
+    finish_relocation(&store);
+    assert_eq!(matches.next().unwrap().unwrap().entry, records[0].entry);
+}
+
+#[test]
+fn a_full_disk_frees_the_space_that_a_relocation_needs() {
+    let disk = MemoryFileSystem::new(1);
+    let (store, records) = create_backfilled_store(&disk);
+    let checkpoint = store.encode_checkpoint().unwrap();
+    disk.set_fault(Some(Fault { kind: FaultKind::NoSpace, after_operations: 0 }));
+    store.relocate_records(21).unwrap_err();
+    // The store counts as failing until `maintain` has probed it.
+    disk.set_fault(None);
+    store.relocate_records(21).unwrap();
+    let copied_range = locate_shard(&disk, &records[0]).range;
+    assert!(disk.get_discarded_bytes() > copied_range.end - copied_range.start);
+
+    for store in [&open_store(&disk.snapshot()), &store] {
+        assert!(!store.has_lost_records(&checkpoint).unwrap());
+        let expired = find_report(store, &records[1]).unwrap();
+        assert!(matches!(store.read_shard(&expired), Err(Error::Expired { .. })));
+        assert_eq!(store.scrub(usize::MAX).unwrap().damaged_count, 0);
+        finish_relocation(store);
+        assert_stored(store, [&records[0], &records[3]]);
+    }
+}
