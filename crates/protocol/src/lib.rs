@@ -60,5 +60,5 @@ pub use record::{RecordList, Roster, RosterError, ScheduleRecord, SignedRecord, 
 pub use refusal::{Reason, Refusal};
 pub use schedule::{Proposal, Schedule, ScheduleError};
 pub use segment::{ProvenSegment, SegmentId, UnverifiedSegment};
-pub use tenure::{Tenure, list_tenures};
+pub use tenure::{Tenure, list_tenures, list_tenures_since};
 pub use votes::{Decision, Statement, Votes};

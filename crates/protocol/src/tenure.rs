@@ -29,8 +29,13 @@ impl Tenure {
 /// Returns each key that has held index `validator` since the oldest anchor that is retained in
 /// `slot`, newest first. The first is the holder in `slot`.
 pub fn list_tenures(chain: &dyn ChainView, validator: ValIndex, slot: Slot) -> Vec<Tenure> {
+    list_tenures_since(chain, validator, chain.parameters().get_oldest_retained_anchor(slot), slot)
+}
+
+/// As [`list_tenures`], since `first_slot`.
+pub fn list_tenures_since(chain: &dyn ChainView, validator: ValIndex, first_slot: Slot, slot: Slot) -> Vec<Tenure> {
     let parameters = chain.parameters();
-    let first_epoch = parameters.get_epoch_index(parameters.get_oldest_retained_anchor(slot));
+    let first_epoch = parameters.get_epoch_index(first_slot.min(slot));
     let end_epoch = parameters.get_epoch_index(slot).saturating_add(1);
     let mut tenures: Vec<Tenure> = Vec::new();
     for holder in chain.get_holders(validator, first_epoch..end_epoch) {

@@ -1,7 +1,7 @@
 //! Measures the age of stored data by this validator's running time, so that no error of the
 //! network's time deletes it early. See `journal/bug-shared-clock-error-deletes-data.md`.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use coreguard_protocol::{Parameters, codec};
 use coreguard_runtime::Clock;
@@ -42,18 +42,23 @@ pub struct RetentionClock {
     running_time: Duration,
     /// In ascending order of both running time and extrapolated time.
     marks: Vec<Mark>,
+    /// Whether the directory has records but no running time, and peers have not been asked yet.
+    may_be_upgraded: bool,
 }
 
 impl RetentionClock {
-    /// Without a stored value, it starts from `saved_floor`, or else from the first confirmed time.
+    /// Without a stored value, `saved_floor` and the first confirmed time may both contain a jump. A mark
+    /// at time zero then prevents deletion for one retention period, or until peers supply a time.
     /// It blocks on the disk.
-    pub fn load(files: &StateFiles, saved_floor: &SavedFloor) -> Self {
+    pub fn load(files: &StateFiles, saved_floor: &SavedFloor, has_records: bool) -> Self {
         let saved = (files.read_state(RETENTION_STATE))
             .inspect_err(|error| tracing::warn!(%error, "ignoring the stored running time"));
+        let may_be_upgraded = has_records && matches!(saved, Ok(None));
         saved.ok().flatten().and_then(|bytes| Self::decode(&bytes)).unwrap_or_else(|| {
-            let (running_time, confirmed_time) = (Duration::ZERO, saved_floor.floor);
-            let mark = (!confirmed_time.is_zero()).then_some(Mark { running_time, confirmed_time });
-            Self { running_time, marks: Vec::from_iter(mark) }
+            let running_time = Duration::ZERO;
+            let times = BTreeSet::from([Duration::ZERO, saved_floor.floor]).into_iter();
+            let marks = times.map(|confirmed_time| Mark { running_time, confirmed_time }).collect();
+            Self { running_time, marks, may_be_upgraded }
         })
     }
 
@@ -63,7 +68,7 @@ impl RetentionClock {
             let [running_time, confirmed_time] = mark.map(Duration::from_millis);
             Mark { running_time, confirmed_time }
         });
-        Some(Self { running_time: Duration::from_millis(running_ms), marks: marks.collect() })
+        Some(Self { running_time: Duration::from_millis(running_ms), marks: marks.collect(), may_be_upgraded: false })
     }
 
     fn encode(&self) -> bytes::Bytes {
@@ -78,8 +83,22 @@ impl RetentionClock {
         Some(self.marks.first()?.extrapolate_time(self.running_time))
     }
 
+    /// Returns the time that is saved, and that peers are told.
+    pub(super) fn get_stated_time(&self) -> Option<Duration> {
+        self.get_time().filter(|_| !self.may_be_upgraded)
+    }
+
+    /// Notes that peers have no running time either, as after an upgrade of all validators at once.
+    /// The earlier release has already deleted by the confirmed time.
+    pub(super) fn confirm_upgrade(&mut self) {
+        if std::mem::take(&mut self.may_be_upgraded) {
+            self.marks.remove(0);
+        }
+    }
+
     /// Counts the time up to `time` as running time, because enough peers have run through it.
     pub(super) fn advance_time(&mut self, time: Duration) {
+        self.may_be_upgraded = false;
         for mark in &mut self.marks {
             mark.confirmed_time += time.saturating_sub(mark.extrapolate_time(self.running_time));
         }
@@ -94,6 +113,7 @@ impl RetentionClock {
         while self.marks.get(1).is_some_and(|next| next.running_time + lifetime < self.running_time)
         {
             self.marks.remove(0);
+            self.may_be_upgraded = false;
         }
     }
 
@@ -149,7 +169,7 @@ impl Chain {
     pub fn save_running_time(&self, files: &StateFiles) -> Result<(), coreguard_store::Error> {
         let value = {
             let clock = self.retention_clock.lock();
-            clock.get_time().map(|_| clock.encode())
+            clock.get_stated_time().map(|_| clock.encode())
         };
         value.map_or(Ok(()), |value| files.append_state(RETENTION_STATE, &value))
     }

@@ -1,11 +1,11 @@
-//! Takes the running time that a validator lacks, after downtime or a restore, from its peers.
+//! Takes the running time that a validator lacks, after downtime or on another disk, from its peers.
 //!
 //! Alone, it cannot tell downtime from a jump of the network's time. It would keep expired sections
 //! for another retention period, beside the ones that it refills.
 
 use std::time::Duration;
 
-use coreguard_protocol::Slot;
+use coreguard_protocol::{Reason, Slot};
 use coreguard_request::{Fanout, methods::GetRetentionTime};
 use coreguard_runtime::Backoff;
 use tokio::time::sleep;
@@ -24,7 +24,7 @@ impl Chain {
         mut call: Call<'_, GetRetentionTime>,
     ) -> Result<(), RequestError> {
         call.receive().await?;
-        let time_ms = self.retention_clock.lock().get_time().map(to_milliseconds);
+        let time_ms = self.retention_clock.lock().get_stated_time().map(to_milliseconds);
         call.reply(&time_ms).await
     }
 }
@@ -40,12 +40,15 @@ impl Peers {
         let (backoff, mut retry_index) = (Backoff::new(min_interval, max_lag), 0);
         loop {
             sleep(backoff.get_delay(retry_index, chain.own_key)).await;
-            let own_time = chain.retention_clock.lock().get_time();
-            match own_time.zip(chain.agreement.get_expiry_time()) {
+            let (own_time, stated_time) = {
+                let clock = chain.retention_clock.lock();
+                (clock.get_time(), clock.get_stated_time())
+            };
+            // Until a slot has expired, only the save of the running time waits for a poll.
+            let is_needed = chain.get_expired_anchor_end() > 0 || stated_time.is_none();
+            match own_time.zip(chain.agreement.get_expiry_time()).filter(|_| is_needed) {
                 Some((own_time, confirmed_time)) if own_time + max_lag < confirmed_time => {
-                    if let Some(time) = self.fetch_retention_time().await {
-                        chain.retention_clock.lock().advance_time(time.min(confirmed_time));
-                    }
+                    self.adopt_retention_time(own_time, confirmed_time).await;
                     retry_index = retry_index.saturating_add(1);
                 }
                 _ => retry_index = 0,
@@ -53,19 +56,35 @@ impl Peers {
         }
     }
 
-    async fn fetch_retention_time(&self) -> Option<Duration> {
+    async fn adopt_retention_time(&self, own_time: Duration, confirmed_time: Duration) {
         if !self.is_roster_current().await {
-            return None;
+            return;
         }
+        let parameters = self.chain.parameters();
+        let has_own_time = own_time >= parameters.get_slot_start(0);
         let peers = Vec::from_iter(self.sample(&mut self.chain.create_rng("retention")));
         let requests = peers.into_iter().map(|peer| async move {
-            self.call::<GetRetentionTime>(&peer, &()).await.ok().flatten()
+            match self.call::<GetRetentionTime>(&peer, &()).await {
+                // An earlier release deletes by the confirmed time.
+                Err(error) if error.0.reason == Reason::Unsupported && !has_own_time => {
+                    Some(Some(confirmed_time))
+                }
+                reply => Some(reply.ok()?.map(Duration::from_millis)),
+            }
         });
-        let mut times_ms =
+        let mut times =
             Fanout::new(requests, CONCURRENT_QUERY_COUNT).collect_answers(usize::MAX).await;
-        times_ms.sort_unstable();
-        // A third may lie, and others may have started on empty disks after a jump.
-        let time_ms = times_ms.into_iter().nth_back(self.chain.parameters().two_thirds() - 1)?;
-        Some(Duration::from_millis(time_ms))
+        times.sort_unstable();
+        // A validator without a time deletes nothing, so a third must not be able to withhold one.
+        let required_count = match has_own_time {
+            true => parameters.two_thirds(),
+            false => parameters.confirmation_threshold(),
+        };
+        let mut clock = self.chain.retention_clock.lock();
+        match times.iter().nth_back(required_count - 1) {
+            Some(&Some(time)) => clock.advance_time(time.min(confirmed_time)),
+            _ if times.len() + 1 >= parameters.two_thirds() => clock.confirm_upgrade(),
+            _ => {}
+        }
     }
 }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use coreguard_coding::Shard;
 use coreguard_network::{TrafficClass, get_transfer_time};
 use coreguard_protocol::{
-    PeerDetails, Slot, Tenure, VerifiedGuarantee, list_tenures,
+    PeerDetails, Slot, Tenure, VerifiedGuarantee, list_tenures_since,
     messages::{ListPosition, MAX_JUSTIFICATION_LEN, MAX_REQUESTED_POSITIONS},
 };
 use coreguard_request::{methods::CopyShards, start_call};
@@ -47,7 +47,7 @@ impl Synchronizer {
         loop {
             let mut pause = self.chain.parameters().slot_duration() / ROUNDS_PER_SLOT;
             let mut copied_count = 0;
-            for tenure in self.list_predecessors() {
+            for tenure in self.list_predecessors_since(self.get_first_repaired_anchor()) {
                 let (peer, anchor_end) = (tenure.holder.to_peer(), self.get_handover_end(&tenure));
                 // The empty request keeps a holder that is down from claiming shards.
                 if !self.inventory.has_missing_before(anchor_end)
@@ -97,8 +97,12 @@ impl Synchronizer {
 
     /// Returns the other keys that held this validator's index during retention, newest first.
     pub(super) fn list_predecessors(&self) -> Vec<Tenure> {
+        self.list_predecessors_since(self.get_oldest_anchor())
+    }
+
+    fn list_predecessors_since(&self, first_slot: Slot) -> Vec<Tenure> {
         let Some(own_index) = self.chain.get_own_index() else { return Vec::new() };
-        let mut tenures = list_tenures(&*self.chain, own_index, self.chain.get_current_slot());
+        let mut tenures = list_tenures_since(&*self.chain, own_index, first_slot, self.chain.get_current_slot());
         tenures.retain(|tenure| tenure.holder.ed25519 != self.chain.own_key);
         tenures
     }

@@ -98,14 +98,13 @@ impl State {
         removed
     }
 
-    /// Covers the slots from `oldest_anchor` on. Peers may have deleted the earlier ones.
+    /// Peers may have deleted a shard before `oldest_anchor`, so an unrecoverable one is not counted.
     fn summarize(&self, verdicts: &Verdicts, oldest_anchor: Slot) -> Summary {
         let unrecoverable_count =
             verdicts.count_matching(oldest_anchor..Slot::MAX, Verdict::is_unrecoverable);
-        let expired_count: usize =
-            self.missing_counts.range(..oldest_anchor).map(|(_, count)| count).sum();
-        let find_first_anchor = |is_ignored| {
-            (self.missing_counts.range(oldest_anchor..))
+        let expired_count = verdicts.count_matching(0..oldest_anchor, Verdict::is_unrecoverable);
+        let find_first_anchor = |start: Slot, is_ignored| {
+            (self.missing_counts.range(start..))
                 .find(|&(&slot, &count)| {
                     count > verdicts.count_matching(slot..slot + 1, is_ignored)
                 })
@@ -114,8 +113,8 @@ impl State {
         Summary {
             missing_count: self.total_count.saturating_sub(expired_count + unrecoverable_count),
             unrecoverable_count,
-            first_missing_anchor: find_first_anchor(Verdict::is_proven_unrecoverable),
-            first_handover_anchor: find_first_anchor(Verdict::rules_out_handover),
+            first_missing_anchor: find_first_anchor(oldest_anchor, Verdict::is_proven_unrecoverable),
+            first_handover_anchor: find_first_anchor(0, Verdict::rules_out_handover),
         }
     }
 }
@@ -173,7 +172,8 @@ impl Synchronizer {
         CustodyStatus {
             complete_anchor_end: first_incomplete.max(oldest_anchor),
             unsynced_slot_count: unsynced_end.saturating_sub(oldest_anchor)
-                + unsure_slots.range(unsynced_end..).count() as Slot,
+                + unsure_slots.range(unsynced_end..).count() as Slot
+                + self.count_skipped_slots(),
             missing_shard_count: summary.missing_count as u64,
             unrecoverable_shard_count: summary.unrecoverable_count as u64,
             is_disk_failing: self.custody.catalog.get_stats().is_failing,
@@ -244,7 +244,7 @@ impl Synchronizer {
     }
 
     /// A jump of the network's time ends no custody, so repair continues until deletion.
-    fn get_first_repaired_anchor(&self) -> Slot {
+    pub(super) fn get_first_repaired_anchor(&self) -> Slot {
         self.get_oldest_anchor().min(self.chain.get_deletable_anchor_end())
     }
 

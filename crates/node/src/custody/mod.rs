@@ -27,6 +27,7 @@ mod ingest;
 mod inheritance;
 mod inventory;
 mod maintenance;
+mod overtaken;
 mod progress;
 mod quarantine;
 mod quota;
@@ -53,7 +54,7 @@ use coreguard_recovery::{LocalSource, RefinedPackage};
 use coreguard_store::{FileSystem, SigningLog, StateFiles, Store, StoreConfig};
 use tokio::time::sleep;
 
-use self::{cache::PackageCache, ingest::Ingest, release::Releases, seals::Closure};
+use self::{cache::PackageCache, ingest::Ingest, overtaken::SkippedSlots, release::Releases, seals::Closure};
 pub use self::{
     catalog::Catalog,
     progress::SyncProgress,
@@ -87,6 +88,10 @@ impl DataDirectory {
             SyncProgress::load(&files, closure.unswept_start.unwrap_or(closure.closed_end));
         Ok(Self { progress, closure, files, signing_log, store })
     }
+
+    pub fn has_records(&self) -> bool {
+        !self.store.get_anchor_slots().is_empty()
+    }
 }
 
 pub struct Custody {
@@ -96,6 +101,7 @@ pub struct Custody {
     pub cache: PackageCache,
     pub progress: Arc<SyncProgress>,
     releases: Releases,
+    skipped_slots: SkippedSlots,
     chain: Arc<Chain>,
     load: Arc<LoadMonitor>,
 }
@@ -121,6 +127,7 @@ impl Custody {
                 supervisor,
             ),
             releases: Releases::load(catalog.store.files().clone()),
+            skipped_slots: SkippedSlots::load(catalog.store.files(), &seals.get_closure()),
             catalog,
             seals,
             cache: PackageCache::new(cache_bytes),

@@ -5,6 +5,7 @@
 //! | `recent` | Copies the newest guarantees from a few peers |
 //! | `admission` | Stores the older ones that the validators' seals admit, and closes their slots |
 //! | `history` | Schedules that |
+//! | `overtaken` | Stores those of slots that expired before they closed, but are not deletable yet |
 //! | `revision` | Withdraws a report that can get no certificate, or reverses an exclusion |
 //! | `restoration` | Reverses the withdrawal of a report whose shards a quorum stores |
 //! | `inheritance` | Takes over the exclusions of the index's previous holder |
@@ -47,6 +48,8 @@ impl Synchronizer {
         let this = Arc::new(self);
         supervisor.spawn_service("recent", this.clone().follow_recent());
         supervisor.spawn_service("history", this.clone().follow_history());
+        supervisor.spawn_service("skipped slots", this.clone().record_skipped_slots());
+        supervisor.spawn_service("overtaken reports", this.clone().copy_overtaken_reports());
         supervisor.spawn_service("awaited slots", this.clone().serve_awaited_slots());
         supervisor.spawn_service("restoration", this.clone().poll_withdrawn());
         supervisor.spawn_service("inheritance", this.clone().follow_takeovers());

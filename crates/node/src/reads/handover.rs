@@ -71,7 +71,8 @@ impl Reads {
         }
         let seals = self.custody.seals.clone();
         let verify = move |catalog: &Catalog| {
-            let first_anchor = chain.get_expired_anchor_end();
+            // Neither a jump of the network's time nor one of the clocksource advances this.
+            let first_anchor = chain.get_deletable_anchor_end();
             catalog.verify_handover(chain.parameters(), &seals, statement, first_anchor)
         };
         let reply = match read.run_job(verify).await? {

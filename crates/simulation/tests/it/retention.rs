@@ -2,12 +2,18 @@
 
 #![allow(clippy::unwrap_used, reason = "a panic fails the test")]
 
+use std::{path::Path, sync::Arc};
+
 use coreguard_client::{Error, Source};
 use coreguard_protocol::{
     Slot, codec,
-    messages::{GuaranteeKey, SegmentsRequest, ShardRequest, kind},
+    messages::{
+        GuaranteeKey, HandoverReply, HandoverStatement, ListPosition, SegmentsRequest,
+        ShardRequest, kind,
+    },
 };
-use coreguard_simulation::{ClusterConfig, FaultyPeer};
+use coreguard_simulation::{Cluster, ClusterConfig, FaultyPeer, HostIndex, TestPackage};
+use coreguard_store::FileSystem;
 
 use crate::support::*;
 
@@ -162,5 +168,147 @@ fn validator_that_starts_after_the_retention_of_the_schedule_deletes_by_its_runn
         cluster.wait_slots(RETENTION_SLOTS).await;
         assert!(cluster.has_shards(0, &packages));
         assert!(cluster.wait_until(20, |cluster| !cluster.has_shards(0, &packages)).await);
+    });
+}
+
+const RUNNING_TIME_PATH: &str = "/data/state/running-time";
+const LONG_RETENTION_SLOTS: Slot = 150;
+/// Several times the slots of one seal request, and a whole number of epochs.
+const LONG_JUMP_SLOTS: Slot = 60_000;
+
+fn build_long_config(epoch_count: u32) -> ClusterConfig {
+    let mut config = ClusterConfig { epoch_count, ..ClusterConfig::new(1, 6) };
+    config.parameters.retention_slots = LONG_RETENTION_SLOTS;
+    config
+}
+
+/// Certifies a package, and then moves the network's time `jump_slots` ahead.
+async fn certify_and_jump(cluster: &mut Cluster, jump_slots: Slot) -> [Arc<TestPackage>; 1] {
+    let packages = [certify_small(cluster, 0).await];
+    cluster.wait_slots(30).await;
+    cluster.set_clocks_ahead(jump_slots);
+    cluster.wait_slots(10).await;
+    packages
+}
+
+fn is_complete(cluster: &Cluster, host: HostIndex) -> bool {
+    !cluster.get_host(host).get_status().unwrap().custody.is_incomplete()
+}
+
+#[test]
+fn lost_running_time_after_a_shared_clock_jump_deletes_nothing_early() {
+    for (host_count, is_deleted) in [(1, false), (1, true), (6, false)] {
+        run_with(build_long_config(10_000), async |cluster| {
+            let packages = certify_and_jump(cluster, JUMP_SLOTS).await;
+            cluster.kill(0..host_count);
+            for host in 0..host_count {
+                let (disk, path) = (&cluster.get_host(host).disk, Path::new(RUNNING_TIME_PATH));
+                let (_, len) = disk.list_files().into_iter().find(|file| file.0 == path).unwrap();
+                (0..len).step_by(4_096).for_each(|offset| disk.make_block_unreadable(path, offset));
+                if is_deleted {
+                    disk.remove(path).unwrap();
+                }
+            }
+            cluster.restart(0..host_count).await;
+            let is_lost = |cluster: &Cluster| !cluster.has_shards(0, &packages);
+            assert!(!cluster.wait_until(20, is_lost).await, "{host_count} hosts, {is_deleted}");
+            cluster.wait_slots(LONG_RETENTION_SLOTS).await;
+            assert!(is_lost(cluster));
+        });
+    }
+}
+
+#[test]
+fn empty_disks_regain_overtaken_data_and_delete_it_with_their_peers() {
+    // In the second case, the network has already run for more than one retention period.
+    for initial_slots in [0, 2 * LONG_RETENTION_SLOTS] {
+        run_with(build_long_config(10_000), async |cluster| {
+            cluster.wait_slots(initial_slots).await;
+            let packages = certify_and_jump(cluster, LONG_JUMP_SLOTS).await;
+            let deletion_slot = cluster.get_slot() + LONG_RETENTION_SLOTS;
+            (0..2).for_each(|host| cluster.wipe_disk(host));
+            cluster.restart(0..2).await;
+            for host in 0..2 {
+                assert!(cluster.wait_until(20, |cluster| is_complete(cluster, host)).await);
+                assert!(cluster.has_shards(host, &packages), "host {host} is complete too early");
+            }
+            cluster.wait_for_slot(deletion_slot - 40).await;
+            assert!((0..6).all(|host| cluster.has_shards(host, &packages)));
+            cluster.wait_for_slot(deletion_slot).await;
+            assert!((0..6).all(|host| !cluster.has_shards(host, &packages)));
+        });
+    }
+}
+
+#[test]
+fn successors_of_all_validators_copy_overtaken_data_before_their_predecessors_may_stop() {
+    let end_epoch = build_long_config(1).parameters.get_epoch_index(JUMP_SLOTS) + 6;
+    let mut config = build_long_config(end_epoch);
+    config.parameters.retention_slots *= 2;
+    run_with(config, async |cluster| {
+        let packages = certify_and_jump(cluster, JUMP_SLOTS).await;
+        let successors = Vec::from_iter((0..6).map(|index| cluster.replace_validator(index, 1)));
+        cluster.append_record(100, |_| ());
+        cluster.publish_schedule().await;
+        cluster.restart(successors.clone()).await;
+        cluster.wait_for_slot(cluster.parameters().get_epoch_start(end_epoch + 8)).await;
+        let status = cluster.create_client().fetch_network_status().await.unwrap();
+        let released = status.replaced_validators.iter().filter(|replaced| replaced.may_stop);
+        assert_eq!(released.count(), 6);
+        assert!(successors.iter().all(|&host| cluster.has_shards(host, &packages)));
+    });
+}
+
+#[test]
+fn clocksource_jump_confirms_no_handover_of_a_missing_shard() {
+    run_with(build_long_config(10_000), async |cluster| {
+        cluster.wait_slots(2 * LONG_RETENTION_SLOTS).await;
+        let positions = vec![ListPosition::from_slot(cluster.get_slot())];
+        let request = codec::encode(&HandoverStatement { validator: 0, positions });
+        cluster.kill(1..6);
+        // This moves its wall clock and its monotonic clock together.
+        tokio::time::advance(cluster.parameters().slot_duration() * JUMP_SLOTS).await;
+        let client = cluster.create_client();
+        let reply = exchange(client.endpoint(), 0, kind::CONFIRM_HANDOVER, &[&request]).await;
+        let reply = codec::decode::<HandoverReply>(&reply.unwrap()[0]).unwrap();
+        assert!(matches!(reply, HandoverReply::GuaranteeMissing(_)), "{reply:?}");
+    });
+}
+
+#[test]
+#[should_panic(expected = "the overtaken package is not listed")]
+fn overtaken_package_is_listed() {
+    run_with(build_long_config(10_000), async |cluster| {
+        certify_and_jump(cluster, JUMP_SLOTS).await;
+        let listed = cluster.create_client().list_guarantees(0, 0..Slot::MAX).await.unwrap();
+        assert_eq!(listed.len(), 1, "the overtaken package is not listed");
+    });
+}
+
+#[test]
+#[should_panic(expected = "the status omits the predecessor")]
+fn status_names_a_predecessor_whose_handover_a_jump_has_interrupted() {
+    run_with(build_long_config(2), async |cluster| {
+        cluster.replace_validator(0, 10_000);
+        cluster.publish_schedule().await;
+        certify_and_jump(cluster, JUMP_SLOTS).await;
+        let status = cluster.create_client().fetch_network_status().await.unwrap();
+        assert_eq!(status.replaced_validators.len(), 1, "the status omits the predecessor");
+    });
+}
+
+#[test]
+fn upgrade_of_all_validators_at_once_does_not_delay_deletion() {
+    run_with(build_long_config(10_000), async |cluster| {
+        let packages = [certify_small(cluster, 0).await];
+        cluster.wait_slots(LONG_RETENTION_SLOTS).await;
+        cluster.kill(cluster.list_hosts());
+        for host in &cluster.hosts {
+            host.disk.remove(Path::new(RUNNING_TIME_PATH)).unwrap();
+        }
+        cluster.restart(cluster.list_hosts()).await;
+        assert!(cluster.has_shards(0, &packages));
+        cluster.wait_slots(30).await;
+        assert!((0..6).all(|host| !cluster.has_shards(host, &packages)));
     });
 }
