@@ -33,7 +33,12 @@ pub fn list_tenures(chain: &dyn ChainView, validator: ValIndex, slot: Slot) -> V
 }
 
 /// As [`list_tenures`], since `first_slot`.
-pub fn list_tenures_since(chain: &dyn ChainView, validator: ValIndex, first_slot: Slot, slot: Slot) -> Vec<Tenure> {
+pub fn list_tenures_since(
+    chain: &dyn ChainView,
+    validator: ValIndex,
+    first_slot: Slot,
+    slot: Slot,
+) -> Vec<Tenure> {
     let parameters = chain.parameters();
     let first_epoch = parameters.get_epoch_index(first_slot.min(slot));
     let end_epoch = parameters.get_epoch_index(slot).saturating_add(1);

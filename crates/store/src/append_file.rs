@@ -1,8 +1,11 @@
 //! Durable appends at the cost of one write and one `fdatasync`.
 
+use bytes::Bytes;
+
 use crate::Error;
 use crate::aligned::{DIRECT_ALIGNMENT, get_misalignment, reset_aligned};
 use crate::directory::NamedFile;
+use crate::tail_copy::TailCopy;
 
 /// The length of the zeros written after a small append that extends the file. Later appends
 /// overwrite initialized blocks, so their sync changes neither the length nor the extents.
@@ -20,7 +23,7 @@ const MAX_PREFILLED_APPEND_LEN: usize = PREFILL_LEN;
 /// is far cheaper than fresh memory on a virtual machine (`journal/fresh-memory.md`).
 const CACHED_TAIL_LEN: u64 = 64 << 20;
 /// The largest folio. The kernel evicts only folios that lie inside the range.
-pub const EVICTION_ALIGNMENT: u64 = 2 << 20;
+const EVICTION_ALIGNMENT: u64 = 2 << 20;
 
 /// A larger `direct_buffer` is freed after its append.
 const MAX_KEPT_BUFFER_LEN: usize = 32 << 20;
@@ -38,24 +41,36 @@ pub struct AppendFile {
     failed_end: Option<u64>,
     /// Kept between direct appends, so that its pages stay mapped.
     direct_buffer: Vec<u8>,
+    /// Present if appends are packed.
+    tail_copy: Option<TailCopy>,
 }
 
 impl AppendFile {
-    /// Continues `file`, whose whole content is `len` durable bytes.
-    pub fn new(file: NamedFile, len: u64) -> Self {
-        let (alignment, direct_buffer) = (1, Vec::new());
-        Self { file, len, alignment, prefilled_len: len, failed_end: None, direct_buffer }
+    /// Continues `file` after its `len` bytes. No write will touch a block with acknowledged data, which a
+    /// power loss during that write could destroy. Readers skip the padding as they skip damage.
+    pub fn new_aligned(file: NamedFile, len: u64) -> Self {
+        let (alignment, direct_buffer) = (DIRECT_ALIGNMENT as u64, Vec::new());
+        let (len, tail_copy) = (len.next_multiple_of(alignment), None);
+        Self {
+            file,
+            len,
+            alignment,
+            prefilled_len: len,
+            failed_end: None,
+            direct_buffer,
+            tail_copy,
+        }
     }
 
-    /// Starts the empty `file`. No write will touch a block with acknowledged data, which a power
-    /// loss during that write could destroy. Readers skip the padding as they skip damage.
-    pub fn new_aligned(file: NamedFile) -> Self {
-        Self { alignment: DIRECT_ALIGNMENT as u64, ..Self::new(file, 0) }
-    }
-
-    /// As [`Self::new`], for a file that continues with durable zeros up to `prefilled_len`.
-    pub fn new_prefilled(file: NamedFile, len: u64, prefilled_len: u64) -> Self {
-        Self { prefilled_len, ..Self::new(file, len) }
+    /// Continues `file` without padding. It has `len` durable bytes, and zeros up to `prefilled_len`.
+    pub fn new_packed(file: NamedFile, len: u64, prefilled_len: u64, tail_copy: TailCopy) -> Self {
+        Self {
+            len,
+            alignment: 1,
+            prefilled_len,
+            tail_copy: Some(tail_copy),
+            ..Self::new_aligned(file, 0)
+        }
     }
 
     pub fn get_len(&self) -> u64 {
@@ -73,6 +88,8 @@ impl AppendFile {
         let mut data = Vec::with_capacity(max_len);
         encode(&mut data, self.len);
         let end = self.len + data.len() as u64;
+        let next_copy = self.tail_copy.as_ref().map(|copy| copy.write_next(&self.file, &data, end));
+        let next_copy = next_copy.transpose()?;
         let evicted_range = get_cache_start(self.len)..get_cache_start(end);
         if !evicted_range.is_empty() {
             self.file.evict_range(evicted_range);
@@ -84,7 +101,9 @@ impl AppendFile {
         }
         data.resize(data.len().next_multiple_of(self.alignment as usize), 0);
         let write = self.file.write(&data, self.len);
-        self.sync_append(write, end, self.len + data.len() as u64)
+        self.sync_append(write, end, self.len + data.len() as u64)?;
+        self.tail_copy = next_copy;
+        Ok(())
     }
 
     /// As [`Self::append`], but bypasses the page cache. It requires [`Self::new_aligned`].
@@ -168,4 +187,22 @@ impl AppendFile {
 /// Returns the offset from which a file of `len` bytes stays in the page cache.
 fn get_cache_start(len: u64) -> u64 {
     len.saturating_sub(CACHED_TAIL_LEN) / EVICTION_ALIGNMENT * EVICTION_ALIGNMENT
+}
+
+/// Makes `file` durably hold `contents`, which were read from it at the given offsets.
+///
+/// After a failed sync Linux marks the pages clean, and a second sync skips them. Such a batch was
+/// never acknowledged, and is the only one that is written again.
+pub fn make_durable(file: &NamedFile, contents: &[(u64, Bytes)]) -> Result<(), Error> {
+    file.sync()?;
+    let Some(&(start, _)) = contents.first() else { return Ok(()) };
+    // A file system without direct I/O would answer from the page cache.
+    let end = file.get_len()?.max(start).next_multiple_of(EVICTION_ALIGNMENT);
+    file.evict_range(start / EVICTION_ALIGNMENT * EVICTION_ALIGNMENT..end);
+    let is_stale = |(offset, data): &&(u64, Bytes)| {
+        !file.read_direct(*offset, data.len()).is_ok_and(|stored| stored == data)
+    };
+    let stale_contents = Vec::from_iter(contents.iter().filter(is_stale));
+    stale_contents.iter().try_for_each(|(offset, data)| file.write(data, *offset))?;
+    if stale_contents.is_empty() { Ok(()) } else { file.sync() }
 }

@@ -24,6 +24,7 @@ mod sections;
 mod signing;
 mod state_files;
 mod store;
+mod tail_copy;
 mod types;
 
 pub use directory::LockWatcher;

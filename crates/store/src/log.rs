@@ -7,10 +7,12 @@ use bytes::{BufMut, Bytes};
 use parking_lot::Mutex;
 
 use crate::Error;
-use crate::append_file::AppendFile;
+use crate::aligned::DIRECT_ALIGNMENT;
+use crate::append_file::{AppendFile, make_durable};
 use crate::directory::{Directory, LOGS, NamedFile, allow_absent, join_name};
 use crate::error::{WithPath, check_max_len};
 use crate::frame::{self, Salt};
+use crate::tail_copy::{TAIL_COPIES_LEN, TailCopy, restore_tail};
 
 /// Holds the disk space of a future log. Its content has no meaning, and `join_name` rejects '~'.
 const RESERVE_FILE: &str = "logs/~reserve";
@@ -30,12 +32,24 @@ fn measure_items(items: &[impl AsRef<[u8]>]) -> Result<usize, Error> {
     })
 }
 
-/// Encodes `items` into the empty buffer `data`, which will be written at `offset`.
+/// Appends `items` to the buffer `data`, which will be written at `offset`.
 fn encode_items(salt: Salt, items: &[impl AsRef<[u8]>], data: &mut Vec<u8>, offset: u64) {
     for item in items {
         let position = offset + data.len() as u64;
         salt.encode_frame(data, position, |body| body.put_slice(item.as_ref()));
     }
+}
+
+/// Returns the intact frames of `data`, by the offset of their end.
+fn decode_frames(salt: Salt, data: &Bytes) -> BTreeMap<usize, Bytes> {
+    let (mut items, mut offset) = (BTreeMap::new(), 0);
+    while let Some(skipped_len) = salt.find_marker(&data[offset..]) {
+        offset += skipped_len;
+        let item = salt.decode_frame(&data.slice(offset..), offset as u64);
+        offset += item.as_ref().map_or(1, |item| frame::HEADER_LEN + item.len());
+        items.extend(item.map(|item| (offset, item)));
+    }
+    items
 }
 
 impl Log {
@@ -50,7 +64,7 @@ impl Log {
 
     /// Returns whether the log has no items.
     pub fn is_empty(&self) -> bool {
-        self.file.lock().get_len() == 0
+        self.file.lock().get_len() == TAIL_COPIES_LEN as u64
     }
 
     /// Returns the intact items of the file `name`. They are not necessarily durable.
@@ -78,21 +92,29 @@ impl Log {
     pub(crate) fn resume(directory: &Directory, salt: Salt, name: &str) -> Result<Self, Error> {
         let file = directory.open(name)?;
         let len = file.get_len()?;
-        let mut file = AppendFile::new(file, len);
+        let mut file = AppendFile::new_aligned(file, len);
         file.trim()?;
         Ok(Self { file: Arc::new(Mutex::new(file)), salt })
     }
 
     /// Returns the intact items of a file's `data`.
     pub(crate) fn decode_items(salt: Salt, data: &Bytes) -> Vec<Bytes> {
-        let (mut items, mut offset) = (Vec::new(), 0);
-        while let Some(skipped_len) = salt.find_marker(&data[offset..]) {
-            offset += skipped_len;
-            let item = salt.decode_frame(&data.slice(offset..), offset as u64);
-            offset += item.as_ref().map_or(1, |item| frame::HEADER_LEN + item.len());
-            items.extend(item);
-        }
-        items
+        let restored = restore_tail(salt, data).unwrap_or_default();
+        let mut items = decode_frames(salt, &restored);
+        items.append(&mut decode_frames(salt, data));
+        items.into_values().collect()
+    }
+
+    /// As [`Self::create`], for a file that gets no appends, and so needs no tail copies.
+    pub(crate) fn write_items(
+        directory: &Directory,
+        salt: Salt,
+        name: &str,
+        items: &[impl AsRef<[u8]>],
+    ) -> Result<(), Error> {
+        let mut data = Vec::with_capacity(measure_items(items)?);
+        encode_items(salt, items, &mut data, 0);
+        directory.replace_file(name, &data).map(drop)
     }
 
     /// Atomically and durably replaces the file `name` with a log of `items`.
@@ -112,11 +134,13 @@ impl Log {
         min_len: u64,
         write: impl FnOnce(&[u8]) -> Result<NamedFile, Error>,
     ) -> Result<Self, Error> {
-        let mut data = Vec::with_capacity(measure_items(items)?);
+        let mut data = vec![0; TAIL_COPIES_LEN];
+        data.reserve(measure_items(items)?);
         encode_items(salt, items, &mut data, 0);
+        let tail_copy = TailCopy::initialize_log(salt, &mut data);
         let len = data.len() as u64;
         data.resize(len.max(min_len) as usize, 0);
-        let file = AppendFile::new_prefilled(write(&data)?, len, data.len() as u64);
+        let file = AppendFile::new_packed(write(&data)?, len, data.len() as u64, tail_copy);
         Ok(Self { file: Arc::new(Mutex::new(file)), salt })
     }
 }
@@ -173,22 +197,26 @@ impl Logs {
         })
     }
 
-    /// Makes `data` durable without a free block, if the file already reads as `data`. The bytes on
-    /// disk that were acknowledged do not change, so an interrupted write loses none of them.
+    /// Makes `data` durable without a free block, if the file's items already read as those of
+    /// `data`. The items and the tail copies are written in turn, so a power loss spares one of them.
     fn rewrite_in_place(&self, file_name: &str, data: &[u8]) -> Result<Option<NamedFile>, Error> {
         let Some(file) = allow_absent(self.directory.open(file_name))? else { return Ok(None) };
-        if file.read(0, file.get_len()? as usize)? != data {
+        let (tail_copies, items) = data.split_at(TAIL_COPIES_LEN);
+        let stored = file.read(TAIL_COPIES_LEN as u64, file.get_len()? as usize)?;
+        if stored != items || file.get_len()? != data.len() as u64 {
             return Ok(None);
         }
-        // After a failed sync, the page cache may hold clean pages that the disk lacks.
-        file.write(data, 0)?;
+        let offsets = (TAIL_COPIES_LEN as u64..).step_by(DIRECT_ALIGNMENT);
+        let blocks = stored.chunks(DIRECT_ALIGNMENT).map(|block| stored.slice_ref(block));
+        make_durable(&file, &Vec::from_iter(offsets.zip(blocks)))?;
+        file.write(tail_copies, 0)?;
         file.sync()?;
         self.directory.sync(LOGS)?;
         Ok(Some(file))
     }
 
     pub fn reserve_space(&self, len: usize) -> Result<(), Error> {
-        let _open_files = self.open_files.lock();
+        let (_open_files, len) = (self.open_files.lock(), TAIL_COPIES_LEN + len);
         if self.get_file_len(RESERVE_FILE)?.unwrap_or(0) < len as u64 {
             self.directory.replace_file(RESERVE_FILE, &vec![0; len])?;
         }

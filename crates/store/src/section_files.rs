@@ -64,7 +64,7 @@ pub fn save_salts(directory: &Directory, salt: Salt, files: &SectionFiles) -> Re
         item.put_u64(file.salt.0);
         item
     });
-    Log::create(directory, salt, SALTS_FILE, &Vec::from_iter(items)).map(drop)
+    Log::write_items(directory, salt, SALTS_FILE, &Vec::from_iter(items))
 }
 
 fn measure_content(file: &NamedFile) -> Result<u64, Error> {

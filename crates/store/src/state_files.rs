@@ -51,7 +51,7 @@ impl StateFiles {
     pub fn write_state(&self, name: &str, value: &[u8]) -> Result<(), Error> {
         let mut appended_files = self.appended_files.lock();
         appended_files.remove(name);
-        self.replace_state(name, value).map(drop)
+        Log::write_items(&self.directory, self.salt, &join_name(STATE, name)?, &[value])
     }
 
     /// As [`Self::write_state`], for a small value that changes often. It usually costs one sync, and

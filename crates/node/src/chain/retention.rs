@@ -68,7 +68,11 @@ impl RetentionClock {
             let [running_time, confirmed_time] = mark.map(Duration::from_millis);
             Mark { running_time, confirmed_time }
         });
-        Some(Self { running_time: Duration::from_millis(running_ms), marks: marks.collect(), may_be_upgraded: false })
+        Some(Self {
+            running_time: Duration::from_millis(running_ms),
+            marks: marks.collect(),
+            may_be_upgraded: false,
+        })
     }
 
     fn encode(&self) -> bytes::Bytes {

@@ -102,7 +102,8 @@ impl Synchronizer {
 
     fn list_predecessors_since(&self, first_slot: Slot) -> Vec<Tenure> {
         let Some(own_index) = self.chain.get_own_index() else { return Vec::new() };
-        let mut tenures = list_tenures_since(&*self.chain, own_index, first_slot, self.chain.get_current_slot());
+        let mut tenures =
+            list_tenures_since(&*self.chain, own_index, first_slot, self.chain.get_current_slot());
         tenures.retain(|tenure| tenure.holder.ed25519 != self.chain.own_key);
         tenures
     }

@@ -113,7 +113,10 @@ impl State {
         Summary {
             missing_count: self.total_count.saturating_sub(expired_count + unrecoverable_count),
             unrecoverable_count,
-            first_missing_anchor: find_first_anchor(oldest_anchor, Verdict::is_proven_unrecoverable),
+            first_missing_anchor: find_first_anchor(
+                oldest_anchor,
+                Verdict::is_proven_unrecoverable,
+            ),
             first_handover_anchor: find_first_anchor(0, Verdict::rules_out_handover),
         }
     }

@@ -54,7 +54,9 @@ use coreguard_recovery::{LocalSource, RefinedPackage};
 use coreguard_store::{FileSystem, SigningLog, StateFiles, Store, StoreConfig};
 use tokio::time::sleep;
 
-use self::{cache::PackageCache, ingest::Ingest, overtaken::SkippedSlots, release::Releases, seals::Closure};
+use self::{
+    cache::PackageCache, ingest::Ingest, overtaken::SkippedSlots, release::Releases, seals::Closure,
+};
 pub use self::{
     catalog::Catalog,
     progress::SyncProgress,

@@ -58,7 +58,12 @@ impl SkippedSlots {
     pub fn load(files: &StateFiles, closure: &Closure) -> Self {
         let (start, end) = load_state(files, SKIPPED_STATE).unwrap_or_default();
         let first_undecided = get_first_undecided(closure);
-        let state = State { first_undecided, examined_end: first_undecided, pending: start..end, answered_end: start };
+        let state = State {
+            first_undecided,
+            examined_end: first_undecided,
+            pending: start..end,
+            answered_end: start,
+        };
         Self { state: Mutex::new(state), slots_added: Notify::new() }
     }
 }
@@ -113,7 +118,8 @@ impl Synchronizer {
         // A jump of the clocksource may have added slots that have not expired.
         state.pending.end = state.pending.end.min(expired_end);
         // Each slot is added once, unless the closure has gone back.
-        let has_reopened = first_undecided < mem::replace(&mut state.first_undecided, first_undecided);
+        let has_reopened =
+            first_undecided < mem::replace(&mut state.first_undecided, first_undecided);
         let start = if has_reopened { first_undecided } else { state.examined_end };
         state.examined_end = first_undecided.max(expired_end);
         if start < expired_end {
@@ -152,12 +158,15 @@ impl Synchronizer {
     /// Runs one pass over the pending slots.
     async fn compare_pending_slots(&self) {
         let state = &self.custody.skipped_slots.state;
-        let (Range { start: mut cursor, end }, mut may_be_empty) = (state.lock().pending.clone(), true);
+        let (Range { start: mut cursor, end }, mut may_be_empty) =
+            (state.lock().pending.clone(), true);
         while cursor < end {
             let take_step = || async {
                 self.chain.agreement.wait_for_expiry_time().await;
-                let anchors = cursor.max(self.chain.get_deletable_anchor_end())..end.min(self.chain.get_expired_anchor_end());
-                let scope = SealScope::new(self.chain.parameters(), anchors.clone(), BTreeSet::new());
+                let anchors = cursor.max(self.chain.get_deletable_anchor_end())
+                    ..end.min(self.chain.get_expired_anchor_end());
+                let scope =
+                    SealScope::new(self.chain.parameters(), anchors.clone(), BTreeSet::new());
                 if anchors.is_empty() {
                     Ok((Step { answered_end: end, decided_end: end }, false))
                 } else if !self.peers.is_connected_to_two_thirds() {
@@ -189,22 +198,27 @@ impl Synchronizer {
         let Range { start: first_slot, end: end_slot } = anchors;
         let request = &ListRequest { first_slot, end_slot, core: None, after: None };
         // Each result is an index's first anchor slot, and whether all its keys have answered.
-        let queries = self.peers.list_holders_since(first_slot).into_iter().map(|tenures| async move {
-            let mut answers = Vec::new();
-            for tenure in tenures {
-                if tenure.holder.ed25519 == self.chain.own_key {
-                    answers.push(Some(end_slot));
-                    continue;
+        let queries =
+            self.peers.list_holders_since(first_slot).into_iter().map(|tenures| async move {
+                let mut answers = Vec::new();
+                for tenure in tenures {
+                    if tenure.holder.ed25519 == self.chain.own_key {
+                        answers.push(Some(end_slot));
+                        continue;
+                    }
+                    self.wait_for_query_turn(limiter).await;
+                    let page =
+                        self.peers.call::<ListGuarantees>(&tenure.holder.to_peer(), request).await;
+                    answers.push(page.ok().map(|page| {
+                        page.entries
+                            .first()
+                            .map_or(end_slot, |first| first.anchor_slot.clamp(first_slot, end_slot))
+                    }));
                 }
-                self.wait_for_query_turn(limiter).await;
-                let page = self.peers.call::<ListGuarantees>(&tenure.holder.to_peer(), request).await;
-                answers.push(page.ok().map(|page| {
-                    page.entries.first().map_or(end_slot, |first| first.anchor_slot.clamp(first_slot, end_slot))
-                }));
-            }
-            Some((*answers.iter().flatten().min()?, !answers.contains(&None)))
-        });
-        let mut answers = Fanout::new(queries, CONCURRENT_QUERY_COUNT).collect_answers(usize::MAX).await;
+                Some((*answers.iter().flatten().min()?, !answers.contains(&None)))
+            });
+        let mut answers =
+            Fanout::new(queries, CONCURRENT_QUERY_COUNT).collect_answers(usize::MAX).await;
         if answers.len() < parameters.two_thirds() {
             return Err(Reason::NotSynced.into());
         }
@@ -222,7 +236,8 @@ impl Synchronizer {
         let (seals, own_scope) = (self.custody.seals.clone(), scope.clone());
         let own_seal = run_blocking(Pool::Short, move || seals.read_lists(&own_scope)).await?;
         let wait_for_turn = || self.wait_for_query_turn(limiter);
-        let (tally, anchors) = self.peers.read_expired_seals(scope, Some(&own_seal), wait_for_turn).await;
+        let (tally, anchors) =
+            self.peers.read_expired_seals(scope, Some(&own_seal), wait_for_turn).await;
         let mut step = Step { answered_end: anchors.start, decided_end: anchors.start };
         let (mut missing, mut is_empty) = (Vec::new(), true);
         for anchor_slot in anchors.clone() {
@@ -232,10 +247,13 @@ impl Synchronizer {
             }
             let mut is_decided = !may_have_enough_holders(parameters, votes.unlisted);
             for (report_hash, votes) in votes.listed {
-                let is_admitted = votes.get_count(Statement::Held) >= parameters.confirmation_threshold();
+                let is_admitted =
+                    votes.get_count(Statement::Held) >= parameters.confirmation_threshold();
                 is_empty &= !is_admitted;
-                if own_seal.1.get(&anchor_slot).is_none_or(|list| !list.held.contains(&report_hash)) {
-                    missing.extend(is_admitted.then_some(ListPosition { anchor_slot, report_hash }));
+                if own_seal.1.get(&anchor_slot).is_none_or(|list| !list.held.contains(&report_hash))
+                {
+                    missing
+                        .extend(is_admitted.then_some(ListPosition { anchor_slot, report_hash }));
                     is_decided &= is_admitted || !may_have_enough_holders(parameters, votes);
                 }
             }
@@ -276,8 +294,11 @@ impl Peers {
         own_seal: Option<&(SealBounds, BTreeMap<Slot, SlotList>)>,
         wait_for_turn: impl Fn() -> F,
     ) -> (SealTally, Range<Slot>) {
-        let (parameters, Range { start, end }) = (self.chain.parameters(), scope.anchor_slots.clone());
-        let mut reader = SealReader::new(&self.endpoint, TrafficClass::Background, parameters, scope).without_closures();
+        let (parameters, Range { start, end }) =
+            (self.chain.parameters(), scope.anchor_slots.clone());
+        let mut reader =
+            SealReader::new(&self.endpoint, TrafficClass::Background, parameters, scope)
+                .without_closures();
         if let Some((bounds, lists)) = own_seal {
             reader = reader.with_own_seal(SealBounds { closed_end: 0, ..*bounds }, lists);
         }
@@ -293,7 +314,9 @@ impl Peers {
         }
         reader.run(queries, usize::MAX, |_| false).await;
         let tally = reader.into_tally();
-        let expired_end = tally.get_confirmed_slot().map_or(0, |slot| parameters.get_oldest_retained_anchor(slot));
+        let expired_end = tally
+            .get_confirmed_slot()
+            .map_or(0, |slot| parameters.get_oldest_retained_anchor(slot));
         (tally, start..end.min(expired_end))
     }
 

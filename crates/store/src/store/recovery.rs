@@ -6,13 +6,11 @@
 
 use std::sync::atomic::Ordering;
 
-use bytes::Bytes;
-
 use super::Store;
 use super::damage::Damage;
 use super::write::Writer;
 use crate::aligned::DIRECT_ALIGNMENT;
-use crate::append_file::EVICTION_ALIGNMENT;
+use crate::append_file::make_durable;
 use crate::directory::{INDEX, NamedFile, SECTIONS};
 use crate::sections::{Location, Sections, get_section_name};
 use crate::{Error, StoredRecord};
@@ -124,22 +122,4 @@ impl Store {
         }
         file.sync()
     }
-}
-
-/// Makes `file` durably hold `contents`, which were read from it at the given offsets.
-///
-/// After a failed sync Linux marks the pages clean, and a second sync skips them. Such a batch was
-/// never acknowledged, and is the only one that is written again.
-fn make_durable(file: &NamedFile, contents: &[(u64, Bytes)]) -> Result<(), Error> {
-    file.sync()?;
-    let Some(&(start, _)) = contents.first() else { return Ok(()) };
-    // A file system without direct I/O would answer from the page cache.
-    let end = file.get_len()?.max(start).next_multiple_of(EVICTION_ALIGNMENT);
-    file.evict_range(start / EVICTION_ALIGNMENT * EVICTION_ALIGNMENT..end);
-    let is_stale = |(offset, data): &&(u64, Bytes)| {
-        !file.read_direct(*offset, data.len()).is_ok_and(|stored| stored == data)
-    };
-    let stale_contents = Vec::from_iter(contents.iter().filter(is_stale));
-    stale_contents.iter().try_for_each(|(offset, data)| file.write(data, *offset))?;
-    if stale_contents.is_empty() { Ok(()) } else { file.sync() }
 }

@@ -64,7 +64,8 @@ impl Store {
                 stage = self.examine_section(section)?;
                 self.relocations.lock().sections.insert(section, stage);
             }
-            let is_due = matches!(stage, Stage::Copying { due_slot, .. } if due_slot <= anchor_slot_end);
+            let is_due =
+                matches!(stage, Stage::Copying { due_slot, .. } if due_slot <= anchor_slot_end);
             if (is_due || stage == Stage::Copied) && self.write_failures.is_failing() {
                 discard_result =
                     discard_result.and(self.discard_expired_shards(section, anchor_slot_end));

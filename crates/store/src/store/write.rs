@@ -223,7 +223,7 @@ impl Store {
                 let anchor_slot_end = anchor_slot.saturating_add(self.section_slots);
                 ActiveSection {
                     number,
-                    file: AppendFile::new_aligned(file),
+                    file: AppendFile::new_aligned(file, 0),
                     anchor_slot_end,
                     remaining_direct_batches: 0,
                     backfilled_len: 0,

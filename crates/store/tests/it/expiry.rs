@@ -226,7 +226,8 @@ fn a_section_with_a_record_that_cannot_be_copied_is_kept() {
 
 /// Returns a store whose first section is due for relocation in slot 21, and its records.
 fn create_backfilled_store(disk: &MemoryFileSystem) -> (Store, [Record; 4]) {
-    let (store, records) = (open_store(disk), [80, 0, 1, 100].map(|slot| create_sized_record(slot, 0)));
+    let (store, records) =
+        (open_store(disk), [80, 0, 1, 100].map(|slot| create_sized_record(slot, 0)));
     records.chunks(1).for_each(|batch| store.append(batch).unwrap());
     (store, records)
 }

@@ -12,6 +12,11 @@ const PACKAGE: Hash = [1; 32];
 const REPORT: Hash = [2; 32];
 const OTHER: Hash = [3; 32];
 
+/// Damages the byte at `offset` of the first block of a log's items, and in both tail copies.
+fn flip_log_byte(disk: &MemoryFileSystem, path: &Path, offset: u64) {
+    [28, 8_192 + 28, 16_384].iter().for_each(|start| flip_byte(disk, path, start + offset));
+}
+
 #[test]
 fn a_foreign_directory_is_refused_unchanged() {
     let disk = MemoryFileSystem::new(1);
@@ -56,7 +61,7 @@ fn format_version_1_is_stable() {
         data.truncate(data.iter().rposition(|&byte| byte != 0).unwrap() + 1);
         content.extend([path.to_str().unwrap().as_bytes(), &data].concat());
     }
-    assert_eq!(twox_hash::XxHash3_64::oneshot(&content), 15_788_283_704_509_927_984);
+    assert_eq!(twox_hash::XxHash3_64::oneshot(&content), 12_074_992_224_759_120_321);
 }
 
 #[test]
@@ -80,7 +85,7 @@ fn a_deleted_or_damaged_history_is_not_permission() {
         if is_deleted {
             disk.remove(path).unwrap()
         } else {
-            flip_byte(&disk, path, 70)
+            flip_log_byte(&disk, path, 70)
         }
         let store = open_store(&disk);
         let result = store.signing_log().record(PACKAGE, OTHER, 10, 11);
@@ -163,7 +168,7 @@ fn a_log_returns_its_intact_items_in_order() {
     assert!(items.is_empty());
     assert!(matches!(store.files().open_log("tickets-1"), Err(Error::LogInUse { .. })));
     log.append(&["first", "second", ""]).and_then(|()| log.append(&["last"])).unwrap();
-    flip_byte(&disk, "/data/logs/tickets-1".as_ref(), 35);
+    flip_log_byte(&disk, "/data/logs/tickets-1".as_ref(), 35);
     disk.crash();
 
     let store = open_store(&disk);
@@ -201,8 +206,8 @@ fn appended_state_is_durable_with_one_sync_per_value_in_a_bounded_file() {
     for value in 0..5_000u32 {
         store.files().append_state("state", &value.to_be_bytes()).unwrap();
     }
-    // One write and one sync per value, and five replacements of the file.
-    assert!(disk.get_operation_count() - operation_count < 10_050);
+    // Two writes and one sync per value, and five replacements of the file.
+    assert!(disk.get_operation_count() - operation_count < 15_050);
     assert!(disk.get_used_bytes() < 100_000, "{} bytes", disk.get_used_bytes());
     disk.crash();
     drop(store);
@@ -269,4 +274,42 @@ fn appended_state_advances_across_restarts_on_a_full_disk() {
         disk.crash();
         assert_eq!(open_store(&disk).files().read_state("state").unwrap().unwrap(), vec![2; len]);
     }
+}
+
+#[test]
+fn a_power_loss_that_destroys_the_written_blocks_loses_no_acknowledged_item() {
+    for after_operations in 0..400 {
+        let disk = MemoryFileSystem::new(after_operations);
+        let store = open_store(&disk);
+        store.files().reserve_log_space(8_192).unwrap();
+        let (log, _) = store.files().open_reserved_log("log").unwrap();
+        disk.set_fault(Some(Fault { kind: FaultKind::Halt, after_operations }));
+        let is_stored = |&index: &u8| {
+            log.append(&[[index; 300]]).is_ok()
+                && store.files().append_state("state", &[index]).is_ok()
+                && store.signing_log().record([index; 32], REPORT, 0, 0).is_ok()
+        };
+        let acknowledged = Vec::from_iter((0..=u8::MAX).take_while(is_stored));
+        disk.crash_with_torn_blocks();
+
+        let store = open_store(&disk);
+        let items = store.files().read_log("log").unwrap();
+        for index in acknowledged {
+            let item = items.get(usize::from(index));
+            assert!(item.is_some_and(|item| item[..] == [index; 300]), "{after_operations}");
+            assert!(store.files().read_state("state").unwrap().unwrap()[0] >= index);
+            assert!(store.signing_log().contains(&[index; 32]));
+        }
+    }
+}
+
+#[test]
+fn a_log_without_tail_copies_is_read_and_continued() {
+    let disk = MemoryFileSystem::new(1);
+    let store = open_store(&disk);
+    // A state file has the layout of a log of release 0.2.0.
+    store.files().write_state("log", b"old").unwrap();
+    disk.rename("/data/state/log".as_ref(), "/data/logs/log".as_ref()).unwrap();
+    store.files().open_reserved_log("log").unwrap().0.append(&["new"]).unwrap();
+    assert_eq!(store.files().read_log("log").unwrap(), ["old", "new"]);
 }
