@@ -21,6 +21,8 @@ const ROW_LEN: usize = 8 + 32;
 const FOOTER_LEN: usize = 16;
 /// A merge delays the store's other maintenance, so it writes at most 1 GB.
 const MAX_MERGED_ROW_COUNT: u64 = 24 << 20;
+/// The rows that wait in memory for a full disk take at most 160 MiB, and one section's more.
+const MAX_UNSAVED_ROW_COUNT: usize = 4 << 20;
 
 type Row = [u8; ROW_LEN];
 
@@ -36,44 +38,66 @@ pub struct ExpiredRoots {
     span_slots: u32,
     /// The readable files, by name. The others count as lost.
     files: Mutex<BTreeMap<String, Arc<RootsFile>>>,
-    /// The record counts of the sections that were saved and still exist. Held during every write.
+    /// The sorted rows of the files that the disk has refused so far, by name.
+    unsaved_rows: Mutex<BTreeMap<String, Arc<[Row]>>>,
+    /// The record counts of the sections that were read and still exist. Held during every write.
     saved_counts: Mutex<BTreeMap<u32, u32>>,
 }
 
 impl ExpiredRoots {
     pub(crate) fn open(sections: Arc<Sections>, span_slots: u32) -> Self {
-        let (files, saved_counts) = Default::default();
-        let roots = Self { sections, span_slots, files, saved_counts };
+        let (files, unsaved_rows, saved_counts) = Default::default();
+        let roots = Self { sections, span_slots, files, unsaved_rows, saved_counts };
         // Every later call tries again, and returns the error.
         let _ = roots.remove_before(0);
         roots
     }
 
     /// Saves the roots of the shards that `Store::expire(anchor_slot_end)` would delete.
+    /// After a failed write they are served from memory, and the next call writes them.
     pub fn save_expiring(&self, anchor_slot_end: u32) -> Result<(), Error> {
         let mut saved_counts = self.saved_counts.lock();
         let mut expiring = self.sections.table.read().clone();
         saved_counts.retain(|section, _| expiring.contains_key(section));
         expiring.retain(|_, totals| totals.max_anchor_slot < anchor_slot_end);
+        let mut result = Ok(());
         for (section, totals) in expiring {
             if saved_counts.get(&section).unwrap_or(&0) != &totals.record_count {
-                self.save_section(section, totals.max_anchor_slot)?;
-                saved_counts.insert(section, totals.record_count);
+                let read = self.read_rows(section).map(|rows| {
+                    let mut unsaved_rows = self.unsaved_rows.lock();
+                    if count_rows(&unsaved_rows) < MAX_UNSAVED_ROW_COUNT {
+                        unsaved_rows.insert(format_name(section, totals.max_anchor_slot), rows);
+                        saved_counts.insert(section, totals.record_count);
+                    }
+                });
+                result = result.and(read).and(self.write_unsaved_rows());
             }
         }
-        Ok(())
+        result.and_then(|()| self.write_unsaved_rows())
+    }
+
+    fn write_unsaved_rows(&self) -> Result<(), Error> {
+        let unsaved_rows = self.unsaved_rows.lock().clone();
+        let mut result = Ok(());
+        for (name, rows) in unsaved_rows {
+            let write = self.write_rows(&name, &rows);
+            result = result.and(write.map(|()| _ = self.unsaved_rows.lock().remove(&name)));
+        }
+        result
     }
 
     /// Saves the roots of a relocated `section`, whose records before `anchor_slot_end` have no copy.
     pub(crate) fn save_relocated(&self, section: u32, anchor_slot_end: u32) -> Result<(), Error> {
         let _writing = self.saved_counts.lock();
-        self.save_section(section, anchor_slot_end.saturating_sub(1))
+        let name = format_name(section, anchor_slot_end.saturating_sub(1));
+        self.write_rows(&name, &self.read_rows(section)?)
     }
 
     /// Removes the files whose anchors are all before `anchor_slot_end`, and opens any other that
     /// could not be read so far.
     pub fn remove_before(&self, anchor_slot_end: u32) -> Result<(), Error> {
         let _writing = self.saved_counts.lock();
+        self.unsaved_rows.lock().retain(|name, _| parse_anchor_slot(name) >= Some(anchor_slot_end));
         for name in self.sections.directory.list(STATE)? {
             let Some(anchor_slot) = parse_anchor_slot(&name) else { continue };
             if anchor_slot < anchor_slot_end {
@@ -87,20 +111,24 @@ impl ExpiredRoots {
 
     /// Returns up to two distinct roots for each of `keys`, which are package hashes or roots.
     pub fn find_roots(&self, keys: &[Key]) -> Result<Vec<BTreeSet<Hash>>, Error> {
+        // Rows move from `unsaved_rows` to `files`, so they are read in that order.
+        let unsaved_rows = self.unsaved_rows.lock().values().cloned().collect_vec();
         let files = self.files.lock().values().cloned().collect_vec();
         let find_key = |&key: &Key| {
             let [first, last] = [0, 0xff].map(|fill| self.encode_row(key, [fill; 32]));
             let rows = files.iter().flat_map(|file| file.table.iterate(first, last));
-            rows.map_ok(|row| *row.last_chunk().expect("a row ends with its root"))
+            let unsaved = unsaved_rows.iter().flat_map(|rows| {
+                let start = rows.partition_point(|row| *row < first);
+                rows[start..].iter().copied().take_while(|row| *row <= last)
+            });
+            rows.chain(unsaved.map(Ok)).map_ok(|row| *row.last_chunk().expect("a row ends with its root"))
                 .process_results(|roots| roots.unique().take(2).collect())
         };
         keys.iter().map(find_key).collect()
     }
 
-    /// Writes the rows of `section` under `max_anchor_slot`, together with those of the preceding files that are
-    /// not much larger. That keeps the number of files logarithmic.
-    fn save_section(&self, section: u32, max_anchor_slot: u32) -> Result<(), Error> {
-        let name = &*format!("{NAME_PREFIX}{max_anchor_slot:08x}-{section:08x}");
+    /// Returns the sorted rows of the shards in `section`.
+    fn read_rows(&self, section: u32) -> Result<Arc<[Row]>, Error> {
         let mut rows = BTreeSet::new();
         let range = Location::new(section, 0)..Location::new(section.saturating_add(1), 0);
         self.sections.scan(range, |record| {
@@ -112,6 +140,12 @@ impl ExpiredRoots {
             }
             Ok(())
         })?;
+        Ok(rows.into_iter().collect())
+    }
+
+    /// Writes the sorted `rows` to the file `name`, together with those of the preceding files that are
+    /// not much larger. That keeps the number of files logarithmic.
+    fn write_rows(&self, name: &str, rows: &[Row]) -> Result<(), Error> {
         let get_span = |name: &str| parse_anchor_slot(name).map(|slot| slot / self.span_slots);
         let (mut merged, mut row_count) = (self.files.lock().clone(), rows.len() as u64);
         merged.retain(|other, _| other.as_str() <= name && get_span(other) == get_span(name));
@@ -123,7 +157,7 @@ impl ExpiredRoots {
         }));
         let old_rows = merged.iter().map(|(_, file)| file.table.iterate([0; _], [0xff; _]));
         let rows = merge_rows(old_rows)
-            .merge_by(rows.into_iter().map(Ok), |a, b| a.as_ref().ok() < b.as_ref().ok());
+            .merge_by(rows.iter().copied().map(Ok), |a, b| a.as_ref().ok() < b.as_ref().ok());
         self.sections.directory.replace_file_with(&format!("{STATE}/{name}"), |file| {
             let mut writer = PageWriter::new(file, self.compute_seed(name));
             let row_count = writer.write_table(rows)?;
@@ -174,6 +208,14 @@ impl RootsFile {
     fn is_intact(&self) -> bool {
         self.table.iterate([0; _], [0xff; _]).all(|row| row.is_ok())
     }
+}
+
+fn count_rows(rows_by_name: &BTreeMap<String, Arc<[Row]>>) -> usize {
+    rows_by_name.values().map(|rows| rows.len()).sum()
+}
+
+fn format_name(section: u32, max_anchor_slot: u32) -> String {
+    format!("{NAME_PREFIX}{max_anchor_slot:08x}-{section:08x}")
 }
 
 fn parse_anchor_slot(name: &str) -> Option<u32> {

@@ -1,6 +1,6 @@
 //! Lookups, listing and shard reads.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
@@ -72,13 +72,20 @@ impl Store {
 
     fn read_matches(&self, key: Key, rows: Vec<KeyRow>) -> Result<Vec<StoredRecord>, Error> {
         let mut matches: Vec<StoredRecord> = Vec::new();
-        for row in rows {
+        for &row in &rows {
             match self.get_head(row.location)? {
                 Some(record) if record.entry.get_keys().any(|other| other == key) => {
                     add_match(&mut matches, record);
                 }
                 Some(_fingerprint_collision) => {}
-                None => self.report_damaged_head(row)?,
+                None if self.sections.is_retained(row.location) => self.report_damaged_head(row)?,
+                // A relocation may have copied the record since `rows` were read.
+                None => {
+                    let mut new_rows = self.index.find_key(key)?;
+                    let slots = BTreeSet::from_iter(rows.iter().map(|row| row.anchor_slot));
+                    new_rows.retain(|row| slots.contains(&row.anchor_slot));
+                    return self.read_matches(key, new_rows);
+                }
             }
         }
         let damage = self.damage.lock();
@@ -187,22 +194,30 @@ impl Store {
     fn read_blocks<T>(
         &self,
         record: &StoredRecord,
-        read: impl FnOnce(BlockReader) -> Option<T>,
+        read: impl Fn(BlockReader) -> Option<T>,
     ) -> Result<T, Error> {
         let report_hash = record.entry.report_hash;
+        let position = (record.entry.anchor_slot, report_hash);
         record.shard_index().ok_or(Error::NoShard { report_hash })?;
         let file = self.open_section(record.location)?;
         match file.and_then(|file| {
             read(BlockReader::new(&file, self.sections.get_salt(record.location), record))
         }) {
             Some(value) => Ok(value),
+            None if self.may_be_discarded(position.0) => Err(Error::Expired { report_hash }),
             None if self.sections.is_retained(record.location) => {
                 self.check_device()?;
-                let position = (record.entry.anchor_slot, report_hash);
                 self.damage.lock().insert(record.location, position, Damage::Shard);
                 Err(Error::Damaged { report_hash })
             }
-            None => Err(Error::Expired { report_hash }),
+            // A relocation may have copied the record since its lookup.
+            None => {
+                let rows = self.index.get_rows(position)?;
+                let row = rows.iter().find(|row| row.shard_index == record.shard_index());
+                let location = row.ok_or(Error::Expired { report_hash })?.location;
+                let copy = self.read_head(location)?.ok_or(Error::Damaged { report_hash })?;
+                self.read_blocks(&copy, read)
+            }
         }
     }
 }
