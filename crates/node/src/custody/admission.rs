@@ -421,7 +421,7 @@ impl Synchronizer {
     }
 
     /// Returns the guarantees of all `positions`, or fails if their listers do not supply one.
-    async fn copy_from_holders(
+    pub(super) async fn copy_from_holders(
         &self,
         tally: &SealTally,
         mut positions: Vec<ListPosition>,

@@ -1,8 +1,9 @@
 //! Decides whether this validator, once it is replaced, may stop. See `journal/may-stop.md`.
 //!
 //! Only it knows which shards it holds, so it names each of them to the current holder of its index,
-//! and needs that validator's signature that it stores them too (CE 235). The only exception is a
-//! report that a quorum has excluded, which never gets a certificate.
+//! and needs that validator's signature that it stores them too (CE 235). The exceptions are a
+//! report that a quorum has excluded, which never gets a certificate, and an expired one that at most a
+//! third hold.
 
 use std::{collections::BTreeSet, ops::Range, sync::Arc, time::Duration};
 
@@ -264,7 +265,8 @@ impl Retirement {
                 }
                 HandoverReply::GuaranteeMissing(position)
                     if statement.positions.contains(&position)
-                        && self.is_excluded(position).await =>
+                        && (self.is_excluded(position).await
+ || self.peers.has_expired_without_holders(position).await) =>
                 {
                     self.excluded.lock().insert(position);
                 }

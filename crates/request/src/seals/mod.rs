@@ -42,6 +42,7 @@ pub struct SealReader<'a> {
     scope: SealScope,
     own_seal: Option<KeySeal>,
     has_lost_predecessors: bool,
+    ignores_closures: bool,
     state: watch::Sender<State>,
 }
 
@@ -68,6 +69,7 @@ impl<'a> SealReader<'a> {
             scope,
             own_seal: None,
             has_lost_predecessors: false,
+            ignores_closures: false,
             state,
         }
     }
@@ -85,6 +87,12 @@ impl<'a> SealReader<'a> {
     /// Sets whether the operator of the reading validator has declared its silent predecessors lost.
     pub fn with_lost_predecessors(self, has_lost_predecessors: bool) -> Self {
         Self { has_lost_predecessors, ..self }
+    }
+
+    /// Treats no slot as closed by a peer, so that all predecessors speak for their index. A validator
+    /// closes expired slots without comparing them.
+    pub fn without_closures(self) -> Self {
+        Self { ignores_closures: true, ..self }
     }
 
     /// Runs `queries`, which call [`Self::query_index`], until at least `min_count` indices have
@@ -160,7 +168,10 @@ impl<'a> SealReader<'a> {
         }
         let known_digest = self.update(|state| state.tally.get_commonest_digest());
         let request = SealRequest { scope: self.scope.clone(), known_digest };
-        let Seal { bounds, digests } = self.call::<GetSeal>(&peer, &request).await?;
+        let Seal { mut bounds, digests } = self.call::<GetSeal>(&peer, &request).await?;
+        if self.ignores_closures {
+            bounds.closed_end = 0;
+        }
         let digest = self.update(|State { tally, .. }| {
             let digest = digests.map_or(known_digest, |digests| tally.add_digests(digests));
             tally.add_sender(digest, peer.clone());
