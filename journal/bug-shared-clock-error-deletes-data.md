@@ -8,9 +8,9 @@ An independent tester of the known issues found it, with `known/shared_clock_err
 
 Two designs were rejected. Deleting at double speed loses data at half its retention. Freezing deletion while an offset exists fills the disks, because the offset stays.
 
-**Repair.** A validator repairs its missing and damaged shards until it deletes them, and not only until the network's slot expires them. Its status counts only the unexpired ones, since peers may have deleted the others. The test is `shard_that_a_shared_clock_jump_has_overtaken_is_repaired`.
+**Repair.** A validator repairs its missing and damaged shards until it deletes them, and not only until the network's slot expires them. The test is `shard_that_a_shared_clock_jump_has_overtaken_is_repaired`.
 
-**Open.** Data that a jump has overtaken is not listed, imported or copied to an empty disk or a successor, and a failed read of it says `Expired`. No fix for that was built. An empty disk would have to adopt its peers' marks. Each adoption renews a mark for one retention period, so a lying third and one honest validator could pass an offset on without end, and a successor's disk use could double. A listing needs the seals of those slots, but validators drop the exclusions of expired slots. An import needs guarantors and auditors to agree on what has expired, and running times differ between validators, so only the slot can decide it.
+**Copies.** `bug-overtaken-data-not-copied.md` covers empty disks and successors, and says why such data is neither listed nor imported.
 
 **Test.** `shared_clock_jump_neither_shortens_retention_nor_prevents_expiry`, with and without a restart. It also checks that packages from before and after the jump are deleted.
 

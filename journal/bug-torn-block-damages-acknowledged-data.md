@@ -10,4 +10,6 @@ A review of the specification found it by reading. It has no script, because it 
 
 **Cost.** 2 KiB of padding per commit on average. With one commit per package, that is 2.6% of a maximum shard at 1,023 validators, and doubles the size of the smallest entries.
 
-**Not changed.** Logs stay packed, because an item of 88 bytes would take 4,096. A lost signing item is no permission to sign, and peers supply schedule records, tickets and the floor. A directory sync that fails and later succeeds falsely remains an assumption about the file system.
+**Logs.** They had the same fault, and stay packed, because an item of 88 bytes would take 4,096 and ticket pools would outgrow their reserve. Each append now also writes its last, partial block to one of two copies at the start of the file, before the same sync, and readers add the items of the intact copies. Earlier releases skip the copies as damage. It costs 16 KiB per log and a second write per append. The test is `a_power_loss_that_destroys_the_written_blocks_loses_no_acknowledged_item`.
+
+**Not changed.** A full disk overwrites the floor and the running time in place, so a torn block takes them back to the last appended value. A directory sync that fails and later succeeds falsely remains an assumption about the file system.

@@ -14,8 +14,6 @@ Each was tried on separate processes of the unchanged binary, with six validator
 ## Not tried
 
 - Random restores of stores with index runs. Repair restored about 20 small shards per second, which was too slow for it.
-- One unreadable `state/running-time` at a start after a shared jump. Counting then starts from the saved floor, which contains the jump, so the overtaken data is deleted.
-- A successor whose clocksource jumps may confirm a handover (CE 235) of shards that it lacks.
 - A run that covers a truncated entry, as `tar` leaves one, never matches its section again. Every start rebuilds it, also after it has been merged into a large run.
 - The hold of a section with unknown content counts from the deletable time, so downtime shortens it (crates/store/src/store/mod.rs:168-170).
 - After the schedule has ended with one validator down, a backup without a checkpoint is never swept, and so never repaired.

@@ -45,7 +45,8 @@ impl Catalog {
     }
 
     /// Returns, for each of `keys`, up to two distinct segments roots of the reports whose shard is or
-    /// was held, and that are anchored before `anchor_slot_end`.
+    /// was held, and that are anchored before `anchor_slot_end`. For a package hash, only the reports
+    /// that were matched with the package count.
     pub fn find_expired_roots(
         &self,
         keys: &[GuaranteeKey],
@@ -74,10 +75,16 @@ impl Catalog {
             stored.push(roots);
         }
         let deleted = self.store.expired_roots().find_roots(&keys)?;
-        let merge = |(stored, deleted): (BTreeSet<Hash>, BTreeSet<Hash>)| {
-            stored.union(&deleted).take(2).map(|&root| root.into()).collect()
+        let merge = |(key, (stored, deleted)): (Key, (BTreeSet<Hash>, BTreeSet<Hash>))| {
+            let mut roots = &stored | &deleted;
+            if let Key::Package(hash) = key
+                && !roots.is_empty()
+            {
+                roots = self.store.expired_roots().find_matched_roots(hash)?;
+            }
+            Ok(roots.into_iter().take(2).map(Into::into).collect())
         };
-        Ok(stored.into_iter().zip(deleted).map(merge).collect())
+        keys.into_iter().zip(stored.into_iter().zip(deleted)).map(merge).collect()
     }
 
     /// Returns whether each of `packages` has a shard with another anchor slot. A deleted one counts

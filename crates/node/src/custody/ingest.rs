@@ -14,6 +14,7 @@ use tokio::{
 
 use super::{
     Catalog,
+    parents::NamedParents,
     record::{AssurableShard, build_record},
     seals::Seals,
     verifier::{Arrival, Origin, Verdict, Verifier},
@@ -65,6 +66,7 @@ enum Arrivals {
 pub struct Ingest {
     requests: mpsc::Sender<CommitRequest>,
     verifier: Arc<Verifier>,
+    pub(super) parents: Arc<NamedParents>,
 }
 
 impl Ingest {
@@ -78,9 +80,17 @@ impl Ingest {
     ) -> Self {
         let (requests, receiver) = mpsc::channel(QUEUE_CAPACITY);
         let verifier = Arc::new(Verifier::new(chain.clone()));
-        let committer = Committer { catalog, seals, chain, events, verifier: verifier.clone() };
+        let parents = Arc::<NamedParents>::default();
+        let committer = Committer {
+            catalog,
+            seals,
+            chain,
+            events,
+            verifier: verifier.clone(),
+            parents: parents.clone(),
+        };
         supervisor.spawn_service("ingest", committer.run(receiver, load));
-        Self { requests, verifier }
+        Self { requests, verifier, parents }
     }
 
     pub async fn store(&self, origin: Origin, arrival: Arrival) -> Outcome {
@@ -144,6 +154,7 @@ struct Committer {
     chain: Arc<Chain>,
     events: EventSender,
     verifier: Arc<Verifier>,
+    parents: Arc<NamedParents>,
 }
 
 impl Committer {
@@ -197,6 +208,7 @@ impl Committer {
         self.seals.invalidate_digests(new_reports.map(|record| record.entry.anchor_slot));
         for outcome in outcomes.iter_mut().flatten() {
             let Ok(Stored { guarantee, shard_index }) = outcome else { continue };
+            self.parents.add_child(guarantee);
             match durability {
                 Ok(()) => self.events.emit(Event::Stored {
                     guarantee: guarantee.clone(),

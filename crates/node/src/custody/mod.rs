@@ -28,6 +28,7 @@ mod inheritance;
 mod inventory;
 mod maintenance;
 mod overtaken;
+mod parents;
 mod progress;
 mod quarantine;
 mod quota;

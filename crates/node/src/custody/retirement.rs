@@ -266,7 +266,7 @@ impl Retirement {
                 HandoverReply::GuaranteeMissing(position)
                     if statement.positions.contains(&position)
                         && (self.is_excluded(position).await
- || self.peers.has_expired_without_holders(position).await) =>
+                            || self.peers.has_expired_without_holders(position).await) =>
                 {
                     self.excluded.lock().insert(position);
                 }

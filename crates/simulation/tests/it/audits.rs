@@ -16,7 +16,7 @@ use coreguard_protocol::{
 use coreguard_refine::{BuiltinRefiner, ItemInput, ItemOutput, RefineFailure, Refiner};
 use coreguard_runtime::{Clock, FlooredClock, TokioClock};
 use coreguard_simulation::{
-    Cluster, ClusterConfig, FaultyPeer, Forgery, Route, TestPackage, get_builder_key,
+    Cluster, ClusterConfig, FaultyPeer, Forgery, RepeatedKey, Route, TestPackage, get_builder_key,
 };
 
 use crate::support::*;
@@ -239,4 +239,42 @@ fn audit_is_retried_after_a_local_failure_but_not_for_an_unknown_program() {
         let error = client.compute_report(&unknown, Arc::new(BuiltinRefiner)).await.unwrap_err();
         assert!(!client.is_audit_retriable(receipt.guarantee(), &error), "{error}");
     });
+}
+
+#[test]
+fn expired_report_of_another_core_neither_verifies_nor_hides_a_parent() {
+    for is_submitted in [false, true] {
+        let mut config = ClusterConfig::new(1, 9);
+        config.parameters.retention_slots = 40;
+        run_with(config, async |cluster| {
+            let (parent, pair, slot) =
+                (prepare_small(cluster, 1), cluster.get_pair(0), cluster.get_slot());
+            if is_submitted {
+                certify(cluster, &parent).await;
+            }
+            let forgery = cluster.forge(&parent, RepeatedKey::PackageHash, pair, slot);
+            FaultyPeer::start(cluster, pair[0]).distribute(Route::Push, &[forgery]).await;
+            cluster.restart([pair[0]]).await;
+            cluster.wait_for_slot(slot + 30).await;
+
+            let child = cluster.prepare(0, PackageBuilder::compute(1).prerequisite(parent.hash()));
+            let code = cluster.parameters().code();
+            let shards = EncodedPackage::encode(code, child.bundle.encoded(), &child.exports);
+            let (guarantee, signer) =
+                (sign_guarantee(cluster, child.report.clone()), cluster.get_pair(0)[0]);
+            let forgery = Forgery { guarantee: guarantee.clone(), shards: Some(Arc::new(shards)) };
+            FaultyPeer::start(cluster, signer).distribute(Route::Push, &[forgery]).await;
+            cluster.restart([signer]).await;
+            let expiry_slot = cluster.parameters().get_expiry_slot(slot);
+            // The parent's reports are still stored in the first slot, and deleted in the second.
+            for audit_slot in [expiry_slot, expiry_slot + 20] {
+                cluster.wait_for_slot(audit_slot - 6).await;
+                cluster.restart(cluster.list_hosts()).await;
+                cluster.wait_for_slot(audit_slot).await;
+                let audit =
+                    cluster.create_client().audit(&guarantee, Arc::new(BuiltinRefiner)).await;
+                assert_eq!(audit.unwrap().unverified_dependencies.is_empty(), is_submitted);
+            }
+        });
+    }
 }

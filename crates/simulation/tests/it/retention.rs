@@ -312,3 +312,15 @@ fn upgrade_of_all_validators_at_once_does_not_delay_deletion() {
         assert!((0..6).all(|host| !cluster.has_shards(host, &packages)));
     });
 }
+
+#[test]
+#[should_panic(expected = "the overtaken package is not imported")]
+fn overtaken_package_is_imported() {
+    run_with(build_long_config(10_000), async |cluster| {
+        let [parent] = certify_and_jump(cluster, JUMP_SLOTS).await;
+        let work = build_work(cluster, 100).import(parent.hash(), 0);
+        let (child, client) = (cluster.prepare(0, work), cluster.create_client());
+        let result = submit_to(&client, cluster.get_guarantors(0)[0], &child.signed).await;
+        assert!(result.is_ok(), "the overtaken package is not imported");
+    });
+}

@@ -23,6 +23,8 @@ const FOOTER_LEN: usize = 16;
 const MAX_MERGED_ROW_COUNT: u64 = 24 << 20;
 /// The rows that wait in memory for a full disk take at most 160 MiB, and one section's more.
 const MAX_UNSAVED_ROW_COUNT: usize = 4 << 20;
+/// The section number in the name of a file of matched roots.
+const NO_SECTION: u32 = u32::MAX;
 
 type Row = [u8; ROW_LEN];
 
@@ -38,7 +40,7 @@ pub struct ExpiredRoots {
     span_slots: u32,
     /// The readable files, by name. The others count as lost.
     files: Mutex<BTreeMap<String, Arc<RootsFile>>>,
-    /// The sorted rows of the files that the disk has refused so far, by name.
+    /// The sorted rows of the files that are not written yet, by name.
     unsaved_rows: Mutex<BTreeMap<String, Arc<[Row]>>>,
     /// The record counts of the sections that were read and still exist. Held during every write.
     saved_counts: Mutex<BTreeMap<u32, u32>>,
@@ -63,7 +65,7 @@ impl ExpiredRoots {
         let mut result = Ok(());
         for (section, totals) in expiring {
             if saved_counts.get(&section).unwrap_or(&0) != &totals.record_count {
-                let read = self.read_rows(section).map(|rows| {
+                let read = self.read_rows(section, totals.max_anchor_slot).map(|rows| {
                     let mut unsaved_rows = self.unsaved_rows.lock();
                     if count_rows(&unsaved_rows) < MAX_UNSAVED_ROW_COUNT {
                         unsaved_rows.insert(format_name(section, totals.max_anchor_slot), rows);
@@ -81,7 +83,11 @@ impl ExpiredRoots {
         let mut result = Ok(());
         for (name, rows) in unsaved_rows {
             let write = self.write_rows(&name, &rows);
-            result = result.and(write.map(|()| _ = self.unsaved_rows.lock().remove(&name)));
+            if write.is_ok() {
+                // `add_matched_roots` may have replaced the entry meanwhile.
+                self.unsaved_rows.lock().retain(|_, other| !Arc::ptr_eq(other, &rows));
+            }
+            result = result.and(write);
         }
         result
     }
@@ -89,8 +95,11 @@ impl ExpiredRoots {
     /// Saves the roots of a relocated `section`, whose records before `anchor_slot_end` have no copy.
     pub(crate) fn save_relocated(&self, section: u32, anchor_slot_end: u32) -> Result<(), Error> {
         let _writing = self.saved_counts.lock();
-        let name = format_name(section, anchor_slot_end.saturating_sub(1));
-        self.write_rows(&name, &self.read_rows(section)?)
+        let max_anchor_slot = anchor_slot_end.saturating_sub(1);
+        self.write_rows(
+            &format_name(section, max_anchor_slot),
+            &self.read_rows(section, max_anchor_slot)?,
+        )
     }
 
     /// Removes the files whose anchors are all before `anchor_slot_end`, and opens any other that
@@ -109,6 +118,27 @@ impl ExpiredRoots {
         Ok(())
     }
 
+    /// Records the `roots` of the reports that match the package with `package_hash`, for as long as the
+    /// roots of `anchor_slot`. It does no I/O: the next [`Self::save_expiring`] writes them.
+    pub fn add_matched_roots(&self, package_hash: Hash, roots: &[Hash], anchor_slot: u32) {
+        let added = roots.iter().map(|&root| self.encode_row(to_matched_key(package_hash), root));
+        let mut unsaved_rows = self.unsaved_rows.lock();
+        if count_rows(&unsaved_rows) < MAX_UNSAVED_ROW_COUNT {
+            // One name holds them all, so that a full disk is not asked for a file per slot.
+            let is_matched =
+                |name: &String, _: &mut _| name.ends_with(&format!("-{NO_SECTION:08x}"));
+            let old_rows =
+                unsaved_rows.extract_if(.., is_matched).flat_map(|(_, rows)| rows.to_vec());
+            let rows = old_rows.chain(added).sorted().dedup().collect();
+            unsaved_rows.insert(format_name(NO_SECTION, anchor_slot), rows);
+        }
+    }
+
+    /// Returns up to two of the roots that [`Self::add_matched_roots`] has recorded for `package_hash`.
+    pub fn find_matched_roots(&self, package_hash: Hash) -> Result<BTreeSet<Hash>, Error> {
+        Ok(self.find_roots(&[to_matched_key(package_hash)])?.remove(0))
+    }
+
     /// Returns up to two distinct roots for each of `keys`, which are package hashes or roots.
     pub fn find_roots(&self, keys: &[Key]) -> Result<Vec<BTreeSet<Hash>>, Error> {
         // Rows move from `unsaved_rows` to `files`, so they are read in that order.
@@ -121,14 +151,15 @@ impl ExpiredRoots {
                 let start = rows.partition_point(|row| *row < first);
                 rows[start..].iter().copied().take_while(|row| *row <= last)
             });
-            rows.chain(unsaved.map(Ok)).map_ok(|row| *row.last_chunk().expect("a row ends with its root"))
+            rows.chain(unsaved.map(Ok))
+                .map_ok(|row| *row.last_chunk().expect("a row ends with its root"))
                 .process_results(|roots| roots.unique().take(2).collect())
         };
         keys.iter().map(find_key).collect()
     }
 
-    /// Returns the sorted rows of the shards in `section`.
-    fn read_rows(&self, section: u32) -> Result<Arc<[Row]>, Error> {
+    /// Returns the sorted rows of the shards in `section` that are anchored up to `max_anchor_slot`.
+    fn read_rows(&self, section: u32, max_anchor_slot: u32) -> Result<Arc<[Row]>, Error> {
         let mut rows = BTreeSet::new();
         let range = Location::new(section, 0)..Location::new(section.saturating_add(1), 0);
         self.sections.scan(range, |record| {
@@ -208,6 +239,11 @@ impl RootsFile {
     fn is_intact(&self) -> bool {
         self.table.iterate([0; _], [0xff; _]).all(|row| row.is_ok())
     }
+}
+
+/// The files have no report hashes, so that kind of key is free for matched packages.
+fn to_matched_key(package_hash: Hash) -> Key {
+    Key::Report(package_hash)
 }
 
 fn count_rows(rows_by_name: &BTreeMap<String, Arc<[Row]>>) -> usize {
