@@ -12,7 +12,9 @@ use coreguard_protocol::{
         ShardRequest, kind,
     },
 };
-use coreguard_simulation::{Cluster, ClusterConfig, FaultyPeer, HostIndex, TestPackage};
+use coreguard_simulation::{
+    Cluster, ClusterConfig, FaultyPeer, HostIndex, RepeatedKey, TestPackage,
+};
 use coreguard_store::FileSystem;
 
 use crate::support::*;
@@ -322,5 +324,49 @@ fn overtaken_package_is_imported() {
         let (child, client) = (cluster.prepare(0, work), cluster.create_client());
         let result = submit_to(&client, cluster.get_guarantors(0)[0], &child.signed).await;
         assert!(result.is_ok(), "the overtaken package is not imported");
+    });
+}
+
+#[test]
+fn successors_that_start_after_a_jump_copy_from_predecessors_whose_tenures_it_has_overtaken() {
+    let mut config = build_long_config(3);
+    config.parameters.retention_slots *= 2;
+    run_with(config, async |cluster| {
+        let packages = [certify_small(cluster, 0).await];
+        let successors = Vec::from_iter((0..6).map(|index| cluster.replace_validator(index, 1)));
+        cluster.append_record(10_000, |_| ());
+        cluster.publish_schedule().await;
+        cluster.restart(successors.clone()).await;
+        cluster.wait_for_slot(cluster.parameters().get_epoch_start(10)).await;
+        cluster.set_clocks_ahead(JUMP_SLOTS);
+        cluster.wait_slots(10).await;
+        successors[1..].iter().for_each(|&host| cluster.wipe_disk(host));
+        cluster.restart(successors[1..].to_vec()).await;
+        for host in successors {
+            wait_for_shards(cluster, host, &packages, 30).await;
+        }
+    });
+}
+
+#[test]
+fn overtaken_report_that_only_the_predecessor_holds_does_not_block_its_release() {
+    let end_epoch = build_long_config(1).parameters.get_epoch_index(JUMP_SLOTS) + 6;
+    run_with(build_long_config(end_epoch), async |cluster| {
+        let (package, pair) = (prepare_small(cluster, 0), cluster.get_pair(0));
+        let holder = list_non_guarantors(cluster, 0)[0];
+        let forgery = cluster.forge(&package, RepeatedKey::SegmentsRoot, pair, cluster.get_slot());
+        FaultyPeer::start(cluster, pair[0]).push_shard(holder, &forgery).await.unwrap();
+        cluster.kill([holder]);
+        cluster.restart([pair[0]]).await;
+        cluster.wait_slots(30).await;
+        cluster.set_clocks_ahead(JUMP_SLOTS);
+        cluster.restart([holder]).await;
+        cluster.wait_slots(10).await;
+        let successor = cluster.replace_validator(holder, 100);
+        cluster.publish_schedule().await;
+        cluster.restart([successor]).await;
+        cluster.wait_for_slot(cluster.parameters().get_epoch_start(end_epoch + 2)).await;
+        let status = cluster.create_client().fetch_network_status().await.unwrap();
+        assert!(status.replaced_validators[0].may_stop);
     });
 }

@@ -130,6 +130,8 @@ fn records_after_a_damaged_one_are_fetched_and_stored_again() {
         cluster.kill([1]);
         let file = cluster.get_host(1).disk.open("/data/logs/schedule".as_ref(), false).unwrap();
         file.write_at(&[0; 8], file.get_len().unwrap() - 600).unwrap();
+        // The tail copies would restore that record.
+        file.write_at(&[0; 16_384], 0).unwrap();
         let get_end_epoch =
             |cluster: &Cluster| cluster.get_host(1).get_status().unwrap().sync.schedule_end_epoch;
         cluster.restart([1]).await;
