@@ -221,7 +221,9 @@ function createTickets({ lottery, parameters, time_ms }) {
   if (!lottery)
     return [
       createNote(
-        tickets_per_validator === 0 ? "The network has no lottery." : "The lottery is not open, or cannot be read.",
+        tickets_per_validator === 0
+          ? "The network has no lottery."
+          : "The lottery is not open, or cannot be read.",
       ),
     ];
   const { epoch, pooled_count, window_start_ms, window_end_ms, own_tickets } = lottery;
