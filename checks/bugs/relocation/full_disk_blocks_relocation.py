@@ -13,7 +13,6 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).parents[1]))
 from coreguard import Client, CoreguardError, Network, build_package, load_key
-
 from harness import IS_CONTROL, require, run_script, wait_until
 
 RETENTION_SLOTS = 200

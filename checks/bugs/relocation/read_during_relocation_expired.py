@@ -14,7 +14,6 @@ from coreguard import Client, CoreguardError, Network, RefusedError, build_packa
 from coreguard.codec import encode_int, encode_list
 from coreguard.errors import Reason
 from coreguard.transport import Connection
-
 from harness import IS_CONTROL, require, run_script
 
 RETENTION_SLOTS = 160

@@ -47,6 +47,13 @@ impl StateFiles {
         value.map(Some).ok_or_else(|| Error::DamagedFile { path: directory.get_path(&name) })
     }
 
+    /// Returns whether `name` starts with a value and not with tail copies. A file of
+    /// [`Self::append_state`] does so only if release 0.2.0 created it.
+    pub fn starts_with_value(&self, name: &str) -> Result<bool, Error> {
+        let data = self.directory.read_file(&join_name(STATE, name)?)?;
+        Ok(data.is_some_and(|data| self.salt.decode_frame(&data, 0).is_some()))
+    }
+
     /// Atomically and durably replaces the value under `name`, at the cost of two syncs.
     pub fn write_state(&self, name: &str, value: &[u8]) -> Result<(), Error> {
         let mut appended_files = self.appended_files.lock();

@@ -44,6 +44,8 @@ const RETRIES_PER_POLL: u32 = 7;
 /// Where an earlier run ended.
 pub struct SavedFloor {
     pub(super) floor: Duration,
+    /// Whether that run was of release 0.2.0, which counts no running time.
+    pub(super) is_of_earlier_release: bool,
     /// How far the network's time was ahead of the wall clock.
     offset: Duration,
     /// The time up to which the signing log is pruned. Release 0.1.0 pruned it by a clock that may
@@ -60,7 +62,8 @@ impl SavedFloor {
         let [floor, offset] = saved.unwrap_or_default().map(Duration::from_millis);
         let last_pruned_slot = log.get_pruned_slot_end().checked_sub(1);
         let pruned_time = last_pruned_slot.map(|slot| parameters.get_slot_start(slot));
-        Self { floor, offset, pruned_time: pruned_time.unwrap_or_default() }
+        let is_of_earlier_release = files.starts_with_value(FLOOR_STATE).unwrap_or(false);
+        Self { floor, is_of_earlier_release, offset, pruned_time: pruned_time.unwrap_or_default() }
     }
 }
 

@@ -53,6 +53,8 @@ impl RetentionClock {
     pub fn load(files: &StateFiles, saved_floor: &SavedFloor, has_records: bool) -> Self {
         let saved = (files.read_state(RETENTION_STATE))
             .inspect_err(|error| tracing::warn!(%error, "ignoring the stored running time"));
+        // After a rollback, the stored value lacks the time that the earlier release has run.
+        let saved = if saved_floor.is_of_earlier_release { Ok(None) } else { saved };
         let may_be_upgraded = has_records && matches!(saved, Ok(None));
         saved.ok().flatten().and_then(|bytes| Self::decode(&bytes)).unwrap_or_else(|| {
             let running_time = Duration::ZERO;

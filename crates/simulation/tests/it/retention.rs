@@ -370,3 +370,31 @@ fn overtaken_report_that_only_the_predecessor_holds_does_not_block_its_release()
         assert!(status.replaced_validators[0].may_stop);
     });
 }
+
+#[test]
+fn upgrade_after_a_rollback_does_not_delay_deletion() {
+    run_with(build_long_config(10_000), async |cluster| {
+        cluster.wait_slots(2 * LONG_RETENTION_SLOTS).await;
+        let packages = [certify_small(cluster, 0).await];
+        cluster.kill(cluster.list_hosts());
+        cluster.wait_slots(1).await;
+        let read_running_time = |host| cluster.open_store(host).files().read_state("running-time");
+        let running_times = Vec::from_iter(cluster.list_hosts().map(read_running_time));
+        cluster.restart(cluster.list_hosts()).await;
+        cluster.wait_slots(LONG_RETENTION_SLOTS - 10).await;
+        cluster.kill(cluster.list_hosts());
+        cluster.wait_slots(1).await;
+        // Release 0.2.0 leaves the running time as it is, and writes the floor without tail copies.
+        for (host, running_time) in cluster.list_hosts().zip(running_times) {
+            let files = cluster.open_store(host).files().clone();
+            files.write_state("running-time", &running_time.unwrap().unwrap()).unwrap();
+            files
+                .write_state("time-floor", &files.read_state("time-floor").unwrap().unwrap())
+                .unwrap();
+        }
+        cluster.restart(cluster.list_hosts()).await;
+        assert!(cluster.has_shards(0, &packages));
+        cluster.wait_slots(40).await;
+        assert!((0..6).all(|host| !cluster.has_shards(host, &packages)));
+    });
+}
