@@ -70,12 +70,11 @@ def check_trace(history: History, trace: Trace) -> Verdict:
     check_uniqueness(trace, verdict)
     if history.profile.tickets_per_validator:
         check_tickets(history, verdict)
-    disputed_hashes = trace.find_disputed_hashes()
     for fetch in trace.fetches:
         evidence = describe_call(fetch.call)
         verdict.check_item(READ_EXACT, fetch.is_exact, evidence)
         verdict.check_item(NEVER_DENIED, not fetch.is_denied, evidence)
-        if fetch.purpose and disputed_hashes.isdisjoint(fetch.call.arguments):
+        if fetch.purpose:
             verdict.check_item(fetch.purpose, fetch.call.is_success, evidence)
     for item in trace.observations:
         verdict.check_item(item.name, item.is_satisfied, item.evidence)
@@ -95,9 +94,7 @@ def check_works(history: History, trace: Trace, verdict: Verdict) -> None:
             report = verifier.verify_receipt(bytes.fromhex(work.false_receipt)).report
             is_forged = format_hex(report.report_hash) in trace.forgeries
             verdict.check_item(MISMATCH_IS_TRUE, is_forged, evidence)
-        elif history.profile.is_live and trace.find_disputed_hashes().isdisjoint(
-            [*work.find_sent_hashes(), *work.mappings]
-        ):
+        elif history.profile.is_live:
             verdict.check_item(WORK_ENDS, bool(work.result) or is_rejected(work), evidence)
         if work.key_file != TEMPORARY_KEY_FILE:
             verdict.check_item(VALID_NOT_REJECTED, not is_rejected(work), evidence)
