@@ -1,0 +1,78 @@
+# A second person's check of the changed tests
+
+The reviewer wrote none of the changes. The review covers each changed or deleted line of the tests, checks and scenarios of 5c6e8ca, up to the commit "Say which package hashes CE 253 answers". It also compares each script in `checks/bugs/` with its finder's original. Changes that are not listed only follow an interface, share a helper or add assertions.
+
+## Weaker without need, and made strict again
+
+| Test | What was lost | Now |
+|---|---|---|
+| `verify_offline` in `sync.rs`, `verify_receipt` in `compatibility.rs` | That a receipt carries every record that it needs | They verify with and without the records. |
+| Ticket outcomes in the testbed and the black-box check | The sender's own count of acknowledgements extended its deadline. | The harness must also have injected a fault. |
+| `backlog_of_large_packages_leaves_the_link_to_the_newest_one` | Its original workload | That workload runs too. Its bound allows one old refine, and the two new cases keep the old bound. |
+
+## Changed with need
+
+| Test | Verdict |
+|---|---|
+| Ticket outcomes with missing validators, in four suites | Later by at most one request timeout. Reachability until the half-lottery point cannot be known before it. Deliveries keep their deadline. |
+| `dependency_that_was_never_guaranteed_leaves_the_audit_incomplete` | The old result blamed honest guarantors. The exact dependency is still asserted. |
+| Reads at the expiry, in recovery's `segments.rs` and the simulation's `storage.rs` | A client now reads before it believes a clock. Validators still refuse without a request, and deletion keeps its bound. |
+| Two tests of `rate_limit.rs` | They asserted the bug. The limit without a reservation is lower than before. |
+| Two tests of followers with a third down or lying | They keep their assertions, with the validators' confirmation disabled. `False` became `None`, which is the true answer. |
+| `unsure_validators_call_only_other_packages_unknown` | It has a fifth validator, because an empty disk now needs a quorum. That is a recorded cost in availability. |
+| `package_that_would_wait_too_long_is_refused_with_a_retry_time_and_counted` | Same assertions, one more seed |
+| Tests that expected `Disputed` | They require the correct report, and another test keeps the refusal. |
+| `format_version_1_is_stable` | It has a new hash. The fixtures of three releases check that old directories open. |
+| Logs in `small_files.rs` | A value takes two writes for its tail copy, and still one sync. Damage is applied to every copy. |
+| `a_failed_append_in_an_unreadable_block_hides_no_later_record` | It follows the new layout, and also counts the records. |
+| The simulation's unreadable blocks | They spare the last copy of the header and of the closed slots, without which a node now refuses to start. `restores.rs` tests the latter. |
+| `create_split_report` in the scripts | It detaches two disks, to show what remains of a bug that is fixed for one. |
+| `lost_keys_block_closing`, `undecided_with_one_validator_down` | They follow the new procedure, so they do not show that the old procedure works. |
+| `disk_formula_omits_guarantees` | It follows the corrected formula. Disk use did not fall. |
+
+The other scripts differ only in formatting, lints and one added check of their setup.
+
+## Checks that were loosened before 5c6e8ca
+
+| Check | Now |
+|---|---|
+| Unsynced slots | The allowance counts the disks' statements itself, without `Votes::decide`. Its case is the expected failure `history_becomes_complete_after_a_group_has_exceeded_its_quota`. |
+| Release of replaced validators | A split report is no longer exempt. Only the case above is. |
+| Completeness without a late certificate | Expected failure `complete_validator_has_a_package_as_soon_as_repair_has_certified_it`. The final repair check has no exemption. |
+| Works and reads with a disputed hash | No longer exempt |
+| `slow-assurers.toml` | It has its first form again. The review did not run it. |
+| One more quota per successor | Expected failure `replacement_does_not_multiply_the_quota_of_a_guarantor_group`: up to 81 shards for a quota of 48. It passes without the successor. |
+| Mocks | They replace a killed validator again. |
+| The two inverted tests of `outcomes.rs` | Kept. One checks that no receipt follows `Expired`, and full disks cannot store an exclusion. |
+| A signer must be current | The extra slot depends only on injected clocks. It now ends at a start with no clock behind. |
+| Hedge bound, early closing | 120 ms and 96 validators again. The hedge test keeps its slow validators in different groups. |
+| Restart of a batch's recipient | Kept at 200 ms. It takes 165 ms, since a ping now follows only an unanswered query. No document promises 150 ms. |
+| `overloaded`, the mocks' 8 s | Kept. The scenario sets the first, and the second only ends a wait. |
+
+Random seeds 100 to 399 gave two failures, both of checks that were already strict: see `bug-quarantine-releases-needed-predecessor.md`.
+
+With seed 83, the black-box profiles `lottery`, `liars` and `liars-third` passed. `liars-batches` certified all its works in both of two runs. In the second, on a saturated host, 1 of 57 requests after a late TLS message got no reply in 8 s, which fails the profile. Its cause is unknown.
+
+`seal_model.rs` explores lost disks, lost reports and successors with six and nine validators. Its check without liars also passed with nine.
+
+## Tests that had not been seen failing
+
+`stream_that_exceeds_the_reassembly_limit_at_its_timeout_ends_only_its_connection` and `exports_are_read_after_a_bundle_that_outlasts_the_timeout` fail with their fixes reverted. Rust's follower had no test of a failed fetch, and now has one. The exit status of an incomplete `audit` still has only its script.
+
+## Tests that failed under load
+
+Up to twelve copies shared two CPUs of a host with a load of about 90.
+
+| Test | Failures |
+|---|---|
+| `idle_validators_detect_the_loss_of_the_quorum` | 1 of 51 before, 0 of 240 after |
+| `moved_validators_are_reached_at_their_announced_addresses` | 0 of 51 before |
+| `listing_of_a_long_history_is_split_into_requests_that_validators_accept` | 0 of 3, with its new timeout per step |
+
+In the one failure, the validators never all connected. The test took ephemeral ports, checked them only for TCP and freed them before the nodes started, so any client could take one. That cause is inferred, because the test keeps no log. The second test could lose a port to another test while its node was stopped. Both, and Python's tests, now reserve ports below the ephemeral range until their process ends.
+
+## Floods
+
+The existing test sent most kinds a malformed request from eight keys, and counted only tasks. `overload/floods/memory.rs` floods each of the 40 public kinds from 32 keys with its longest request and with a valid one, and measures the heap. A new public kind fails it until it has a request there. It found `bug-request-buffers-exceed-their-charge.md`.
+
+Repair and a builder take under 1 s in every flood. A reader of segment shards waited about 7 s, in the same queue as the flood. That queue's timeout is 10 s, so more keys can probably make one validator refuse it. The memory of decoded requests with thousands of parts was not measured.
