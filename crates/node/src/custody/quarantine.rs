@@ -79,7 +79,11 @@ impl Synchronizer {
     /// Handover then copies their shards.
     async fn copy_unsure(&self, peer: &PeerDetails, anchor_end: Slot) -> Result<(), RequestError> {
         let seals = &self.custody.seals;
-        let unsure = Vec::from_iter(seals.get_closure().list_unsure(0..anchor_end).copied());
+        let mut unsure = Vec::from_iter(seals.get_closure().list_unsure(0..anchor_end).copied());
+        // A copy releases `peer`, whose statement may be needed to admit a report that was certified in
+        // time. It would also let `peer` bypass the quota that keeps a report unsure.
+        let incomplete_slots = seals.list_incomplete_slots(0);
+        unsure.retain(|position| !incomplete_slots.contains(&position.anchor_slot));
         for batch in unsure.chunks(COPY_BATCH_SIZE) {
             let (catalog, positions) = (self.custody.catalog.clone(), batch.to_vec());
             let summaries =

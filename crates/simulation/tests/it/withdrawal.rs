@@ -131,3 +131,32 @@ fn follower_has_an_abandoned_report_excluded_before_it_expires() {
         assert!(follower.cursor().get_first_open_slot() > anchor_slot);
     });
 }
+
+/// Three of six hold the package, so its admission needs the statement of each.
+#[test]
+fn predecessor_is_needed_while_the_admission_of_a_certified_package_depends_on_it() {
+    run_with(ClusterConfig { epoch_count: 3, ..ClusterConfig::new(1, 6) }, async |cluster| {
+        let successor = cluster.replace_validator(2, 100);
+        cluster.publish_schedule().await;
+        cluster.kill([5]);
+        let package = certify_small(cluster, 0).await;
+        cluster.wait_for_slot(40).await;
+        cluster.kill([0]);
+        [3, 4].into_iter().for_each(|host| cluster.wipe_disk(host));
+        cluster.restart([3, 4, 5, successor]).await;
+        let client = cluster.create_client();
+        let fetch_may_stop =
+            async || client.fetch_network_status().await.unwrap().replaced_validators[0].may_stop;
+        for _ in 0..10 {
+            cluster.wait_slots(4).await;
+            assert!(!fetch_may_stop().await);
+        }
+
+        cluster.restart([0]).await;
+        for host in [3, 4, 5, successor] {
+            wait_for_shards(cluster, host, from_ref(&package), 40).await;
+        }
+        cluster.wait_slots(20).await;
+        assert!(fetch_may_stop().await);
+    });
+}
