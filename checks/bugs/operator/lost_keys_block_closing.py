@@ -34,8 +34,9 @@ def recover_from_lost_keys(cluster):
 
     for index in range(2 if IS_CONTROL else 3):
         cluster.validators[index].stop(signal.SIGKILL)
+        lost_key = cluster.validators[index].keys["ed25519"]
         cluster.validators[index] = cluster.add_validator()
-        cluster.validators[index].write_config("is_predecessor_lost = true")
+        cluster.validators[index].write_config(f'lost_predecessor = "{lost_key}"')
         cluster.validators[index].start()
     cluster.write_desired_state()
     wait_until(lambda: cluster.get_status()["live_count"] == 6, 90, "all successors have joined")

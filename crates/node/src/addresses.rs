@@ -5,6 +5,7 @@ use std::{sync::Arc, time::Duration};
 use coreguard_protocol::{
     AddressAnnouncement, ChainView, Hash, HostPort, PeerDetails, Validator,
     codec::{self, Encode},
+    list_tenures,
 };
 use coreguard_recovery::AddressBook;
 use coreguard_request::methods::ExchangeAddresses;
@@ -58,7 +59,13 @@ impl Addresses {
             // A network without announcements sends nothing. A peer that has none gets one here,
             // and then polls too.
             let offer = self.book.list_announcements().choose(&mut rng).cloned();
-            let peer = offer.as_ref().and_then(|_| self.peers.sample(&mut rng).next());
+            let validators = self.list_current_validators();
+            let peer = if validators.iter().any(|peer| peer.id.0 == self.peers.chain.own_key) {
+                offer.as_ref().and_then(|_| self.peers.sample(&mut rng).next())
+            } else {
+                // Nobody polls a validator outside the roster, and it may have no connection.
+                validators.choose(&mut rng).cloned()
+            };
             if let Some(peer) = peer {
                 self.book.exchange_with(&peer, offer, true).await;
                 self.book.remove_retired();
@@ -109,13 +116,23 @@ impl Addresses {
         self.book.get_announcement(&chain.own_key).filter(|added| *added == announcement)
     }
 
+    fn list_current_validators(&self) -> Vec<PeerDetails> {
+        let chain = &self.peers.chain;
+        let epoch =
+            chain.get_latest_epoch(chain.parameters().get_epoch_index(chain.get_current_slot()));
+        epoch.roster().validators.iter().map(Validator::to_peer).collect()
+    }
+
     async fn push_announcement(&self, announcement: AddressAnnouncement) {
         let address = announcement.address.as_ref().map(HostPort::to_string);
         tracing::info!(address, "announcing a changed public_address");
         let chain = &self.peers.chain;
-        let epoch =
-            chain.get_latest_epoch(chain.parameters().get_epoch_index(chain.get_current_slot()));
-        let mut peers = Vec::from_iter(epoch.roster().validators.iter().map(Validator::to_peer));
+        let mut peers = self.list_current_validators();
+        // A predecessor needs this address for its handover.
+        if let Some(index) = chain.get_own_index() {
+            let tenures = list_tenures(&**chain, index, chain.get_current_slot());
+            peers.extend(tenures.iter().skip(1).map(|tenure| tenure.holder.to_peer()));
+        }
         peers.retain(|peer| peer.id.0 != chain.own_key);
         let announcement = &announcement;
         let push = |peer| async move {

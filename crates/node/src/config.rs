@@ -125,11 +125,12 @@ pub struct Settings {
     /// if all validators of the newest known record were replaced, and are not trusted.
     #[serde_as(as = "Vec<DisplayFromStr>")]
     pub bootstrap_peers: Vec<PeerDetails>,
-    /// Declares that the former holders of this validator's index that do not answer never return.
-    /// Each then counts as a lost disk, and no validator waits for it. It is saved only if it is set,
-    /// since earlier releases refuse the key.
-    #[serde(skip_serializing_if = "std::ops::Not::not")]
-    pub is_predecessor_lost: bool,
+    /// Declares that this former holder of the validator's index, and those before it, never return.
+    /// Each that does not answer then counts as a lost disk, and no validator waits for it. It is saved
+    /// only if it is set, since earlier releases refuse the key.
+    #[serde_as(as = "Option<Hex>")]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub lost_predecessor: Option<Public>,
 }
 
 impl Default for Settings {
@@ -148,7 +149,7 @@ impl Default for Settings {
             is_ticket_generation_enabled: true,
             denied_builders: Vec::new(),
             bootstrap_peers: Vec::new(),
-            is_predecessor_lost: false,
+            lost_predecessor: None,
         }
     }
 }

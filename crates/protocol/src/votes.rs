@@ -97,17 +97,24 @@ impl Votes {
         absent + excluded >= parameters.two_thirds()
     }
 
-    /// Returns whether two thirds besides the counting validator have not excluded the report. No
-    /// quorum has then excluded it, whatever an earlier holder of that validator's index has stated.
-    pub fn is_unexcluded_by_others(&self, parameters: &Parameters) -> bool {
-        self.count_all() - self.get_count(Statement::Excluded) > parameters.two_thirds()
+    /// Returns whether two thirds have not excluded the report. No quorum has then excluded it,
+    /// provided that each statement also covers the earlier holders of its index.
+    pub fn is_unexcluded_by_two_thirds(&self, parameters: &Parameters) -> bool {
+        self.count_all() - self.get_count(Statement::Excluded) >= parameters.two_thirds()
     }
 
-    /// As [`Self::decide`], for a successor whose predecessor may have excluded the report. Its own
-    /// statement then does not count towards an admission.
-    pub fn decide_as_successor(&self, parameters: &Parameters, has_excluded: bool) -> Decision {
+    /// As [`Self::decide`], for a successor whose predecessor may have excluded the report.
+    /// `verified_votes` lacks its own statement, and that of every other such successor.
+    pub fn decide_as_successor(
+        &self,
+        parameters: &Parameters,
+        has_excluded: bool,
+        verified_votes: &Self,
+    ) -> Decision {
         match self.decide(parameters, has_excluded) {
-            Decision::AdmitWithinQuota if !self.is_unexcluded_by_others(parameters) => {
+            Decision::Admit | Decision::AdmitWithinQuota
+                if !verified_votes.is_unexcluded_by_two_thirds(parameters) =>
+            {
                 Decision::Undecided
             }
             decision => decision,
@@ -116,14 +123,13 @@ impl Votes {
 
     /// Decides for a validator that lacks the report, and that `has_excluded` it or not.
     pub fn decide(&self, parameters: &Parameters, has_excluded: bool) -> Decision {
-        let ([held, open, absent, _], two_thirds) = (self.0, parameters.two_thirds());
-        if held >= two_thirds {
+        if self.get_count(Statement::Held) >= parameters.two_thirds() {
             if has_excluded { Decision::Restore } else { Decision::Admit }
         } else if self.is_uncertified(parameters) {
             Decision::Exclude
         } else if !has_excluded
             && self.has_honest_holder(parameters)
-            && held + open + absent >= two_thirds
+            && self.is_unexcluded_by_two_thirds(parameters)
         {
             // An honest validator holds it, and no quorum has excluded it.
             Decision::AdmitWithinQuota

@@ -4,7 +4,9 @@
 
 use std::{collections::BTreeSet, ops::RangeInclusive};
 
-use coreguard_protocol::{Parameters, Slot, Statement, codec, messages::ListPosition};
+use coreguard_protocol::{
+    Parameters, Slot, Statement, VerifiedGuarantee, codec, messages::ListPosition,
+};
 use coreguard_store::{Key, Stats, Store, StoredRecord, Summary};
 
 use crate::{Cluster, HostIndex};
@@ -38,6 +40,21 @@ impl Closure {
 /// Returns the limit in `custody/quota.rs` for the rotation of `slot`.
 pub(crate) fn get_group_quota(parameters: &Parameters, slot: Slot) -> usize {
     6 * parameters.get_rotation(slot).len() + 24
+}
+
+/// Returns whether `store` has a whole quota of reports from the group that signed `record`.
+fn has_used_group_quota(parameters: &Parameters, store: &Store, record: &StoredRecord) -> bool {
+    let get_signing_slot = |record: &StoredRecord| {
+        VerifiedGuarantee::decode_trusted(&record.entry.guarantee).expect("a node stored it").slot()
+    };
+    let rotation = parameters.get_rotation(get_signing_slot(record));
+    let stored = store.list(0..rotation.end, Some(record.entry.core), None, usize::MAX);
+    let slots = stored.expect("the index is readable").into_iter().map(|summary| {
+        let records = store.find(Key::Report(summary.report_hash)).unwrap_or_default();
+        records.first().map_or(summary.anchor_slot, get_signing_slot)
+    });
+    slots.filter(|slot| rotation.contains(slot)).count()
+        >= get_group_quota(parameters, rotation.start)
 }
 
 impl Cluster {
@@ -89,13 +106,9 @@ impl Cluster {
             let [holder_count, excluder_count] = [Statement::Held, Statement::Excluded]
                 .map(|statement| count_statements(&disks, position, statement));
             let mut records = disks.iter().flat_map(|(_, store)| find_records(store, position));
-            let core = records.next().map(|record| record.entry.core);
-            let rotation = parameters.get_rotation(position.anchor_slot);
-            let stored = store.list(rotation, core, None, usize::MAX);
             is_split(holder_count, disks.len())
                 && 3 * excluder_count <= disks.len()
-                && stored.expect("the index is readable").len()
-                    >= get_group_quota(parameters, position.anchor_slot)
+                && records.any(|record| has_used_group_quota(parameters, store, &record))
         });
         BTreeSet::from_iter(unsure.iter().map(|position| position.anchor_slot)).len() as u64
     }

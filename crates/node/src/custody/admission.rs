@@ -65,10 +65,14 @@ impl OwnSeal {
     ) -> Decision {
         let may_be_excluded = self.predecessor.is_some_and(|(key, inherited_end)| {
             position.anchor_slot < inherited_end
-                && matches!(tally.get_statement(key, position), None | Some(Statement::Excluded))
+                && (matches!(tally.get_statement(key, position), None | Some(Statement::Excluded))
+                    || !tally.is_own_statement_verified(position))
         });
         match may_be_excluded {
-            true => votes.decide_as_successor(parameters, has_excluded),
+            true => {
+                let verified_votes = tally.count_verified_votes(position);
+                votes.decide_as_successor(parameters, has_excluded, &verified_votes)
+            }
             false => votes.decide(parameters, has_excluded),
         }
     }
@@ -363,9 +367,13 @@ impl Synchronizer {
         let (seals, own_scope) = (self.custody.seals.clone(), scope.clone());
         let (bounds, lists) =
             run_blocking(Pool::Short, move || seals.read_lists(&own_scope)).await?;
+        let predecessor = find_predecessor(chain, chain.get_current_slot())
+            .map(|tenure| (tenure.holder.ed25519, get_inherited_end(chain, &tenure)));
+        let is_inherited = predecessor.is_some_and(|(_, end)| scope.anchor_slots.start < end);
         let reader = SealReader::new(endpoint, TrafficClass::Background, chain.parameters(), scope)
             .with_own_seal(bounds, &lists)
-            .with_lost_predecessors(self.settings.is_predecessor_lost);
+            .with_lost_predecessors(self.get_lost_end())
+            .with_inheritance_check(is_inherited);
 
         let mut validators = Vec::from_iter(0..chain.parameters().validator_count);
         validators.shuffle(&mut chain.create_rng("seals"));
@@ -381,11 +389,14 @@ impl Synchronizer {
                 shared_reader.query_index(peer, predecessors).await;
             }
         });
-        let predecessor = find_predecessor(chain, chain.get_current_slot())
-            .map(|tenure| (tenure.holder.ed25519, get_inherited_end(chain, &tenure)));
         let own = OwnSeal { bounds, lists, closure: self.custody.seals.get_closure(), predecessor };
+        let has_quorum = self.peers.count_connections().live_count >= chain.parameters().quorum();
         reader.run(queries, min_count, |tally| is_sufficient(&own, tally)).await;
-        Ok((own, reader.into_tally()))
+        let (tally, query_count) =
+            (reader.into_tally(), max_count.min(chain.parameters().validator_count.into()));
+        let are_too_few = 3 * tally.count_indices() < 2 * query_count;
+        self.custody.progress.set_seals_unavailable(has_quorum && are_too_few);
+        Ok((own, tally))
     }
 
     /// Unlike with a `Pacer`, a wait that is cancelled delays no later query.
@@ -453,8 +464,8 @@ impl Synchronizer {
         Ok(guarantees)
     }
 
-    /// Keeps the guarantees with which their core stays within one group's quota in the rotation of
-    /// their anchor. `counts` has the number so far for each rotation's start and core.
+    /// Keeps the guarantees with which the group that signed them stays within its quota. `counts` has
+    /// the number so far for each rotation's start and core.
     async fn select_within_quota(
         &self,
         guarantees: Vec<VerifiedGuarantee>,
@@ -462,14 +473,15 @@ impl Synchronizer {
     ) -> Result<Vec<VerifiedGuarantee>, RequestError> {
         let mut selected = Vec::new();
         for guarantee in guarantees {
-            let rotation = self.chain.parameters().get_rotation(guarantee.anchor_slot());
+            let rotation = self.chain.parameters().get_rotation(guarantee.slot());
             let (key, quota) = ((rotation.start, guarantee.core()), get_group_quota(&rotation));
             let count = match counts.get(&key) {
                 Some(&count) => count,
                 None => {
-                    let scope = SealScope { anchor_slots: rotation, cores: [key.1].into() };
-                    let catalog = self.custody.catalog.clone();
-                    run_blocking(Pool::Short, move || catalog.list_scope(&scope)).await?.len()
+                    let (catalog, chain) = (self.custody.catalog.clone(), self.chain.clone());
+                    let count =
+                        move || catalog.count_group_reports(chain.parameters(), key.1, rotation);
+                    run_blocking(Pool::Background, count).await?
                 }
             };
             counts.insert(key, count + 1);

@@ -244,18 +244,20 @@ impl Synchronizer {
                         false => self.peers.call::<ListMissingShards>(&peer, anchors).await,
                     }
                 };
-                reader.query_key_if(peer.clone(), async { missing.await.ok() }).await
+                (peer.id.0, reader.query_key_if(peer.clone(), async { missing.await.ok() }).await)
             });
         }
         let mut replies = stream::iter(queries).buffer_unordered(CONCURRENT_QUERY_COUNT);
-        let mut missing_counts = BTreeMap::<ListPosition, usize>::new();
-        while let Some(missing) = replies.next().await {
+        // Each sender is identified by its index in `keys`, which bounds the memory of false replies.
+        let (mut keys, mut missing_senders) = (Vec::new(), BTreeMap::<_, Vec<u16>>::new());
+        while let Some((key, missing)) = replies.next().await {
             for position in BTreeSet::from_iter(missing.into_iter().flatten()) {
                 let list = lists.get(&position.anchor_slot);
                 if list.is_some_and(|list| list.held.contains(&position.report_hash)) {
-                    *missing_counts.entry(position).or_default() += 1;
+                    missing_senders.entry(position).or_default().push(keys.len() as u16);
                 }
             }
+            keys.push(key);
         }
         drop(replies);
         let (tally, mut certified) = (reader.into_tally(), BTreeSet::new());
@@ -265,7 +267,13 @@ impl Synchronizer {
         for (&anchor_slot, list) in &lists {
             for (report_hash, votes) in tally.count_votes(anchor_slot).listed {
                 let position = ListPosition { anchor_slot, report_hash };
-                let missing_count = missing_counts.get(&position).copied().unwrap_or(0);
+                // A missing shard cancels only the vote of its own validator.
+                let missing_count = (missing_senders.get(&position).into_iter().flatten())
+                    .filter(|&&sender| {
+                        tally.get_statement(keys[usize::from(sender)], position)
+                            == Some(Statement::Held)
+                    })
+                    .count();
                 if list.held.contains(&report_hash)
                     && votes.get_count(Statement::Held) >= quorum + missing_count
                 {

@@ -139,9 +139,13 @@ impl Synchronizer {
 }
 
 impl Custody {
-    /// Returns whether the sweep of the slots that no checkpoint covers is in progress.
+    /// Returns whether a check that began with this process is in progress: the sweep of the slots that
+    /// no checkpoint covers, or the inheritance of an earlier takeover. A check that waits for peers
+    /// does not count, since a rolling upgrade restarts those only afterwards.
     pub fn is_checking_history(&self) -> bool {
-        self.seals.get_closure().unswept_start.is_some() && !self.progress.is_check_blocked()
+        let is_sweeping =
+            self.seals.get_closure().unswept_start.is_some() && !self.progress.is_check_blocked();
+        is_sweeping && !self.progress.are_seals_unavailable() || self.seals.is_resuming_takeover()
     }
 
     /// Returns, which stops the node, once the data directory is not the one that was opened. The

@@ -3,9 +3,10 @@
 //! Final answers count indices, not keys. A successor that ran before its term may hold a report
 //! that its index has excluded, so it states and assures nothing about the predecessor's slots until
 //! it has read that key's seal. If the predecessor is silent, the other validators' seals must show
-//! that no quorum has excluded a report before the successor claims or assures its shard.
+//! that no quorum has excluded a report before the successor claims or assures its shard. Other
+//! successors in that state count as silent.
 
-use std::{collections::BTreeSet, ops::Range, sync::Arc};
+use std::{collections::BTreeSet, ops::Range, sync::Arc, time::Duration};
 
 use coreguard_network::TrafficClass;
 use coreguard_protocol::{
@@ -16,19 +17,23 @@ use coreguard_request::seals::{SealReader, SealTally};
 use coreguard_runtime::{Pool, run_blocking};
 use coreguard_store::StateFiles;
 use parking_lot::Mutex;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::{
     Synchronizer,
     admission::{MAX_UNSURE_COUNT, OwnSeal},
     progress::load_state,
-    seals::Closure,
+    seals::{Closure, SETTLED_END_STATE},
 };
 use crate::{chain::Chain, request::RequestError};
 
 const INHERITANCE_STATE: &str = "inherited-exclusions";
 /// A predecessor counts as silent after this many failed readings.
 const MAX_FAILURE_COUNT: u32 = 4;
+/// So it does for the slots that remain after this time, since it may reveal one slot per reading.
+const MAX_READING_DURATION: Duration = Duration::from_secs(15);
+/// A reading blocks the rounds, so it is repeated no sooner than this after its end.
+const READING_INTERVAL: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub struct Inheritance {
@@ -40,13 +45,29 @@ pub struct Inheritance {
     pub unconfirmed: BTreeSet<ListPosition>,
     /// The anchor slots for which the predecessor was silent, and that await the others' seals.
     pub unverified_slots: Range<Slot>,
+    /// The end of the slots that an earlier release closed, if this process upgraded the directory.
+    pub unchecked_closed_end: Slot,
+    /// Whether the last step of the verification has failed.
+    pub is_blocked: bool,
 }
 
 impl Inheritance {
-    pub fn load(files: &StateFiles, withdrawn: &BTreeSet<ListPosition>) -> Mutex<Self> {
-        let (term_start, positions) = load_state(files, INHERITANCE_STATE).unwrap_or_default();
-        let unconfirmed = withdrawn & &positions;
-        Mutex::new(Self { term_start, unconfirmed, positions, unverified_slots: 0..0 })
+    pub fn load(files: &StateFiles, closure: &Closure) -> Mutex<Self> {
+        let (term_start, positions): (Slot, _) =
+            load_state(files, INHERITANCE_STATE).unwrap_or_default();
+        // A takeover under a release without seals left no exclusions to inherit.
+        let term_start = term_start.max(load_state(files, SETTLED_END_STATE).unwrap_or(0));
+        let unconfirmed = &closure.withdrawn & &positions;
+        let unchecked_closed_end =
+            if closure.unswept_start == Some(0) { closure.closed_end } else { 0 };
+        Mutex::new(Self {
+            term_start,
+            unconfirmed,
+            positions,
+            unverified_slots: 0..0,
+            unchecked_closed_end,
+            is_blocked: false,
+        })
     }
 
     /// Returns the predecessor whose exclusions are still to be inherited, from one epoch before
@@ -78,13 +99,17 @@ impl Synchronizer {
             let slot = self.wait_for_agreed_slot().await;
             let predecessor = inheritance.lock().find_pending_predecessor(&self.chain);
             if let Some(predecessor) = predecessor.filter(|tenure| tenure.end_slot <= slot) {
+                inheritance.lock().unverified_slots =
+                    0..get_inherited_end(&self.chain, &predecessor);
+                self.wait_for_inventory().await;
                 // A client whose clock is behind still asks the predecessor.
                 sleep(2 * MAX_CLOCK_SKEW).await;
-                self.retry(|| self.inherit_exclusions(&predecessor)).await;
+                self.retry(|| self.inherit_exclusions(&predecessor, 0)).await;
                 if !inheritance.lock().unverified_slots.is_empty() {
-                    while !self.retry(|| self.verify_held_reports()).await {}
+                    self.verify_slots(&predecessor).await;
                     self.retry(|| self.save_inheritance(predecessor.end_slot)).await;
                 }
+                self.wait_for_inventory().await;
             }
             if !inheritance.lock().unconfirmed.is_empty() {
                 // After an error, the reports stay unconfirmed.
@@ -95,15 +120,44 @@ impl Synchronizer {
         }
     }
 
-    async fn inherit_exclusions(&self, predecessor: &Tenure) -> Result<(), RequestError> {
+    /// Returns once all slots are verified. If over a third of the validators are in this state, that
+    /// takes a predecessor that returns or is declared lost.
+    async fn verify_slots(&self, predecessor: &Tenure) {
+        let reading_time = Mutex::new(Instant::now());
+        let verify_next_slots = || async {
+            let result = self.verify_held_reports().await;
+            self.custody.seals.inheritance.lock().is_blocked = result.is_err();
+            let is_due = result.is_err() && *reading_time.lock() <= Instant::now();
+            if is_due && self.check_shards(&predecessor.holder.to_peer(), &[]).await.is_ok() {
+                let first_anchor = self.custody.seals.inheritance.lock().unverified_slots.start;
+                self.inherit_exclusions(predecessor, first_anchor).await?;
+                *reading_time.lock() = Instant::now() + READING_INTERVAL;
+            }
+            result
+        };
+        while !self.retry(verify_next_slots).await {}
+    }
+
+    async fn inherit_exclusions(
+        &self,
+        predecessor: &Tenure,
+        first_anchor: Slot,
+    ) -> Result<(), RequestError> {
         let (peer, term_start) = (predecessor.holder.to_peer(), predecessor.end_slot);
-        let mut anchors = self.get_oldest_anchor()..get_inherited_end(&self.chain, predecessor);
+        let inherited_end = get_inherited_end(&self.chain, predecessor);
+        let mut anchors =
+            first_anchor.max(self.get_oldest_anchor()).min(inherited_end)..inherited_end;
         let seals = self.custody.seals.clone();
         // No report is admitted between the reading and its commit.
         let _round = self.transfers.round_lock.lock().await;
         let room = seals.get_closure().count_withdrawal_room();
         let (mut excluded, mut failure_count) = (Vec::new(), 0);
-        while !anchors.is_empty() && failure_count < MAX_FAILURE_COUNT && excluded.len() < room {
+        let deadline = Instant::now() + MAX_READING_DURATION;
+        while !anchors.is_empty()
+            && Instant::now() < deadline
+            && failure_count < MAX_FAILURE_COUNT
+            && excluded.len() < room
+        {
             let end = self.read_exclusions(&peer, anchors.clone(), &mut excluded).await?;
             if end == anchors.start {
                 failure_count += 1;
@@ -119,13 +173,13 @@ impl Synchronizer {
             let mut inheritance = seals.inheritance.lock();
             inheritance.unconfirmed.extend(&excluded);
             inheritance.positions.extend(&excluded);
-            inheritance.unverified_slots = anchors.clone();
             // A restart before the verification has ended must repeat it.
             if anchors.is_empty() { term_start } else { inheritance.term_start }
         };
         self.commit_withdrawals(excluded, Vec::new()).await?;
         self.save_inheritance(saved_term_start).await?;
-        seals.inheritance.lock().term_start = term_start;
+        let mut inheritance = seals.inheritance.lock();
+        (inheritance.term_start, inheritance.unverified_slots) = (term_start, anchors);
         Ok(())
     }
 
@@ -152,11 +206,11 @@ impl Synchronizer {
         let list_doubtful = |tally: &SealTally| {
             let mut doubtful = Vec::new();
             for (&anchor_slot, list) in &lists {
-                let votes = tally.count_votes(anchor_slot);
                 for &report_hash in &list.held {
-                    let votes = *votes.listed.get(&report_hash).unwrap_or(&votes.unlisted);
-                    if !votes.is_unexcluded_by_others(parameters) {
-                        doubtful.push((ListPosition { anchor_slot, report_hash }, votes));
+                    let position = ListPosition { anchor_slot, report_hash };
+                    let votes = tally.count_verified_votes(position);
+                    if !votes.is_unexcluded_by_two_thirds(parameters) {
+                        doubtful.push((position, votes));
                     }
                 }
             }
@@ -170,7 +224,7 @@ impl Synchronizer {
             let (doubtful, votes): (Vec<_>, Vec<_>) = list_doubtful(&tally).into_iter().unzip();
             let mut closure = Closure::clone(&seals.get_closure());
             let room = MAX_UNSURE_COUNT.saturating_sub(closure.unsure.len());
-            if votes.iter().any(|votes| votes.count_all() < parameters.quorum())
+            if votes.iter().any(|votes| votes.count_all() < parameters.two_thirds())
                 || doubtful.len() > room.min(seals.quarantine.count_room())
             {
                 return Err(Reason::NotSynced.into());
@@ -203,10 +257,21 @@ impl Synchronizer {
             run_blocking(Pool::Short, move || seals.read_lists(&own_scope)).await?;
         let reader =
             SealReader::new(&self.peers.endpoint, TrafficClass::Background, parameters, scope)
-                .with_own_seal(bounds, &lists);
-        reader.query_index(peer.clone(), &[]).await;
+                .with_own_seal(bounds, &lists)
+                .with_inheritance_check(true);
+        let mut earlier_tenures = self.list_predecessors().into_iter();
+        earlier_tenures.find(|tenure| tenure.holder.ed25519 == peer.id.0);
+        reader.query_index(peer.clone(), earlier_tenures.as_slice()).await;
         let tally = reader.into_tally();
-        let is_unanswered = |&slot: &Slot| tally.count_votes(slot).unlisted.count_all() == 0;
+        // `peer` may lack the exclusions of its own predecessor.
+        let is_unanswered = |&anchor_slot: &Slot| {
+            let mut held = lists.get(&anchor_slot).into_iter().flat_map(|list| &list.held);
+            tally.count_votes(anchor_slot).unlisted.count_all() == 0
+                || held.any(|&report_hash| {
+                    let position = ListPosition { anchor_slot, report_hash };
+                    tally.count_verified_votes(position).count_all() == 0
+                })
+        };
         let end = anchors.clone().find(is_unanswered).unwrap_or(anchors.end);
         for (&anchor_slot, list) in &lists {
             let hashes = list.held.union(&list.unsure);

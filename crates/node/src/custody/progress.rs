@@ -37,6 +37,9 @@ struct Progress {
     is_closing_requested: bool,
     /// Whether the sweep of the slots that no checkpoint covers waits for a silent validator.
     is_check_blocked: bool,
+    /// Whether too few validators answered the last reading of the seals, although a quorum was
+    /// connected. Releases before 5c6e8ca serve no seals.
+    are_seals_unavailable: bool,
     /// The newest anchor slots that were compared with peers without a gap.
     recent: Option<Range<Slot>>,
 }
@@ -142,6 +145,14 @@ impl SyncProgress {
 
     pub(super) fn set_check_blocked(&self, is_blocked: bool) {
         self.progress.send_modify(|progress| progress.is_check_blocked = is_blocked);
+    }
+
+    pub(super) fn are_seals_unavailable(&self) -> bool {
+        self.progress.borrow().are_seals_unavailable
+    }
+
+    pub(super) fn set_seals_unavailable(&self, are_unavailable: bool) {
+        self.progress.send_modify(|progress| progress.are_seals_unavailable = are_unavailable);
     }
 
     pub(super) fn set_caught_up(&self) {

@@ -8,7 +8,7 @@
 use std::sync::Arc;
 
 use coreguard_protocol::{
-    Reason, Tenure, codec,
+    Reason, Slot, Tenure, codec,
     messages::{FormerHolders, TenureId},
 };
 use coreguard_request::methods::{FinishHandover, GetFormerHolders};
@@ -16,7 +16,7 @@ use coreguard_runtime::{Pool, run_blocking};
 use coreguard_store::StateFiles;
 use parking_lot::Mutex;
 
-use super::{Synchronizer, progress::load_state};
+use super::{Synchronizer, inheritance::find_predecessor, progress::load_state};
 use crate::request::{Call, RequestError};
 
 const RELEASE_STATE: &str = "released-predecessors";
@@ -83,7 +83,21 @@ impl Synchronizer {
 
     fn get_former_holders(&self) -> FormerHolders {
         let released = self.custody.releases.list_tenures();
-        FormerHolders { are_lost: self.settings.is_predecessor_lost, released }
+        let (lost_end, seals) = (self.get_lost_end(), &self.custody.seals);
+        // Peers gain nothing by waiting for exclusions that are lost, or that an earlier release has
+        // already ignored.
+        let waived_end = lost_end.max(seals.inheritance.lock().unchecked_closed_end);
+        let is_waived = find_predecessor(&self.chain, self.chain.get_current_slot())
+            .is_some_and(|predecessor| predecessor.end_slot <= waived_end);
+        let unverified_slots = if is_waived { 0..0 } else { seals.get_unverified_slots() };
+        FormerHolders { lost_end, unverified_slots, released }
+    }
+
+    /// Returns the end of the tenure of `lost_predecessor`, or 0 if that is no predecessor.
+    pub(super) fn get_lost_end(&self) -> Slot {
+        let Some(key) = self.settings.lost_predecessor else { return 0 };
+        let mut tenures = self.list_predecessors().into_iter();
+        tenures.find(|tenure| tenure.holder.ed25519 == key).map_or(0, |tenure| tenure.end_slot)
     }
 
     /// Returns whether `current`, the holder of an index, says that nobody needs to wait for the
@@ -93,7 +107,8 @@ impl Synchronizer {
             true => Ok(self.get_former_holders()),
             false => self.peers.call::<GetFormerHolders>(&current.holder.to_peer(), &()).await,
         };
-        former_holders
-            .is_ok_and(|former| former.are_lost || former.released.contains(&tenure.get_id()))
+        former_holders.is_ok_and(|former| {
+            tenure.end_slot <= former.lost_end || former.released.contains(&tenure.get_id())
+        })
     }
 }

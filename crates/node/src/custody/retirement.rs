@@ -3,7 +3,7 @@
 //! Only it knows which shards it holds, so it names each of them to the current holder of its index,
 //! and needs that validator's signature that it stores them too (CE 235). The exceptions are a
 //! report that a quorum has excluded, which never gets a certificate, and an expired one that at most a
-//! third hold.
+//! third hold. Its disk may be empty or old, so that validator must also have caught up with its peers.
 
 use std::{collections::BTreeSet, ops::Range, sync::Arc, time::Duration};
 
@@ -15,7 +15,10 @@ use coreguard_protocol::{
     },
 };
 use coreguard_request::{
-    methods::{CheckMayStop, ConfirmHandover, FinishHandover, GetCustodyStatus, GetProcessInfo},
+    methods::{
+        CheckMayStop, ConfirmHandover, FinishHandover, GetCustodyStatus, GetNodeStatus,
+        GetProcessInfo,
+    },
     seals::{SealReader, SealTally, SlotVotes},
 };
 use coreguard_runtime::{Backoff, Pool, run_blocking};
@@ -97,6 +100,8 @@ impl Catalog {
 struct Successor {
     index: ValIndex,
     holder: Validator,
+    /// The end of this validator's last epoch at `index`.
+    tenure_end: Slot,
     /// The end of this validator's shards. After another tenure, it may hold further ones.
     stored_anchor_end: Slot,
 }
@@ -164,6 +169,19 @@ impl Retirement {
             })
     }
 
+    /// Fails while `successor` may still obtain a shard of this validator's tenure, which could be on a
+    /// volume that is not mounted here.
+    async fn check_caught_up(&self, successor: &Successor) -> Result<(), RequestError> {
+        let peer = successor.holder.to_peer();
+        // A slot is synced only after its missing shards are counted, so the count is read last.
+        let is_synced =
+            self.peers.call::<GetNodeStatus>(&peer, &()).await?.first_synced_anchor == 0;
+        let status = self.peers.call::<GetCustodyStatus>(&peer, &()).await?;
+        let is_caught_up = status.is_complete_before(successor.tenure_end)
+            || is_synced && status.missing_shard_count == 0;
+        is_caught_up.then_some(()).ok_or(Reason::NotSynced.into())
+    }
+
     async fn run_passes(self: Arc<Self>) {
         loop {
             self.pass_requested.notified().await;
@@ -193,6 +211,9 @@ impl Retirement {
                 }
             }
             *self.last_round_time.lock() = first_signature_time;
+        }
+        for successor in &successors {
+            self.check_caught_up(successor).await?;
         }
         let files = self.catalog.store.files().clone();
         let released =
@@ -238,6 +259,7 @@ impl Retirement {
                 Some(Successor {
                     index,
                     holder: tenures[0].holder.clone(),
+                    tenure_end: own_tenure.end_slot,
                     stored_anchor_end: own_tenure.get_stored_anchor_end(chain.parameters()),
                 })
             }));

@@ -28,7 +28,7 @@ use super::{
     Catalog,
     certification::Certifications,
     digests::{CachedDigests, DigestCache},
-    inheritance::{Inheritance, get_inherited_end},
+    inheritance::{Inheritance, find_predecessor, get_inherited_end},
     progress::load_state,
     quarantine::Quarantine,
 };
@@ -36,7 +36,7 @@ use crate::{chain::Chain, request::RequestError};
 
 pub(super) const CLOSURE_STATE: &str = "closed-slots";
 /// Earlier releases saved how far they had compared their history. Those slots count as closed.
-const SETTLED_END_STATE: &str = "settled-end";
+pub(super) const SETTLED_END_STATE: &str = "settled-end";
 /// Further reports stay held.
 const MAX_WITHDRAWN_COUNT: usize = 65_536;
 
@@ -130,7 +130,7 @@ impl Seals {
     pub(super) fn new(chain: Arc<Chain>, catalog: Catalog, closure: Closure) -> Self {
         let (sealed_end, mut state) = (closure.closed_end.into(), State::default());
         state.set_closure(closure);
-        let inheritance = Inheritance::load(catalog.store.files(), &state.closure.withdrawn);
+        let inheritance = Inheritance::load(catalog.store.files(), &state.closure);
         Self {
             quarantine: Quarantine::load(catalog.store.files()),
             certifications: Certifications::load(catalog.store.files().clone(), &state.closure),
@@ -232,6 +232,14 @@ impl Seals {
     pub(super) fn get_uninherited_end(&self) -> Slot {
         let predecessor = self.inheritance.lock().find_pending_predecessor(&self.chain);
         predecessor.map_or(0, |predecessor| get_inherited_end(&self.chain, &predecessor))
+    }
+
+    /// Returns whether this validator is inheriting the exclusions of a takeover that preceded its
+    /// start, and is not blocked. It claims no shard of its predecessor's slots meanwhile.
+    pub(super) fn is_resuming_takeover(&self) -> bool {
+        !self.get_unverified_slots().is_empty()
+            && !self.inheritance.lock().is_blocked
+            && find_predecessor(&self.chain, self.start_slot).is_some()
     }
 
     pub(super) fn suspend_answers(&self, anchors: Range<Slot>) -> Suspension<'_> {

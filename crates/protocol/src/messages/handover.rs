@@ -1,5 +1,7 @@
 //! The statement with which a validator releases an earlier holder of its index.
 
+use std::ops::Range;
+
 use super::ListPosition;
 use crate::{
     Network, Public, Signature, SigningKey, Slot, ValIndex,
@@ -39,8 +41,10 @@ pub struct TenureId {
 /// What the current holder of an index says about the earlier ones.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct FormerHolders {
-    /// Whether its operator has declared that those that do not answer never return.
-    pub are_lost: bool,
+    /// Its operator has declared that the holders whose tenures ended by this slot never return.
+    pub lost_end: Slot,
+    /// The anchor slots in which it may list a report that one of them has excluded.
+    pub unverified_slots: Range<Slot>,
     /// The tenures of which it stores every shard.
     pub released: Vec<TenureId>,
 }

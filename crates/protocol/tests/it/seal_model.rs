@@ -6,7 +6,7 @@
 //! A successor that ran before its term is no fault, and may hold a shard that its index has
 //! excluded. A disk that has lost only this report reopens its slot, like an empty one.
 //! If its predecessor is silent, it verifies the report against the other seals. That is checked for
-//! one such successor besides a fixed set of liars.
+//! any number of such successors besides a fixed set of liars.
 //! A revision is two steps, its reading and its commit, and a client reads one validator per step.
 //! The fault limit covers the whole of a revision or of a client's reading.
 
@@ -59,7 +59,6 @@ struct State {
     is_certified: bool,
     /// Whether a client has been told that it never gets a certificate.
     is_expired: bool,
-    has_silent_predecessor: bool,
 }
 
 impl State {
@@ -85,6 +84,8 @@ enum Violation {
     NoFinalAnswer,
 }
 
+type SuccessorRule = fn(&Votes, &Parameters, bool, &Votes) -> Decision;
+
 #[derive(Clone, Copy)]
 struct Model {
     validator_count: u16,
@@ -101,7 +102,9 @@ struct Model {
     inherits_exclusions: bool,
     /// How a successor whose predecessor is silent decides. With this rule, no disk is lost and no
     /// liar recovers.
-    decide_as_successor: Option<fn(&Votes, &Parameters, bool) -> Decision>,
+    decide_as_successor: Option<SuccessorRule>,
+    /// Whether such a successor takes the statements of the other ones as verified.
+    counts_unverified_successors: bool,
     is_verified: fn(&Votes, &Parameters) -> bool,
     /// What a holder states while it cannot read the report. By default it is silent.
     unreadable_statement: Option<Statement>,
@@ -119,7 +122,8 @@ const MODEL: Model = Model {
     get_restoring_shard_count: Parameters::quorum,
     inherits_exclusions: true,
     decide_as_successor: None,
-    is_verified: Votes::is_unexcluded_by_others,
+    counts_unverified_successors: false,
+    is_verified: Votes::is_unexcluded_by_two_thirds,
     unreadable_statement: None,
 };
 
@@ -161,6 +165,30 @@ impl Model {
             }
             tallies.sort_by_key(|votes| [Held, Open, Absent, Excluded].map(|s| votes.get_count(s)));
             tallies.dedup();
+        }
+        tallies
+    }
+
+    /// Returns every tally that the unverified `reader` can get, each with its verified part.
+    fn list_successor_tallies(&self, state: &State, reader: Validator) -> Vec<(Votes, Votes)> {
+        let [held_count, absent_count] = [Held, Absent].map(|statement| {
+            state.count_honest(|other| other.is_unverified && other.statement == statement)
+                - usize::from(reader.statement == statement)
+        });
+        let mut silenced = state.clone();
+        silenced.validators.iter_mut().for_each(|other| other.is_revising |= other.is_unverified);
+        let mut tallies = Vec::new();
+        for verified in self.list_tallies(&silenced, true) {
+            for held in 0..=held_count {
+                for absent in 0..=absent_count {
+                    let mut votes = verified;
+                    votes.add(Held, held);
+                    votes.add(Absent, absent);
+                    let verified = if self.counts_unverified_successors { votes } else { verified };
+                    votes.add(reader.statement, 1);
+                    tallies.push((votes, verified));
+                }
+            }
         }
         tallies
     }
@@ -207,7 +235,6 @@ impl Model {
             };
             successors.extend(next.map(|next| state.replace_validator(index, Some(next))));
             if self.decide_as_successor.is_some()
-                && !state.has_silent_predecessor
                 && state.is_witnessed
                 && (validator.statement, validator.is_revising) == (Excluded, false)
             {
@@ -217,7 +244,7 @@ impl Model {
                     let mut next = state.replace_validator(index, Some(next));
                     // As after any other fault, a client starts its reading again.
                     next.validators.iter_mut().for_each(|validator| validator.is_counted = false);
-                    successors.push(State { has_silent_predecessor: true, ..next });
+                    successors.push(next);
                 }
             }
         }
@@ -256,14 +283,17 @@ impl Model {
         };
         if let Some(decide) = self.decide_as_successor.filter(|_| validator.is_unverified) {
             let verify = |statement| Validator { is_unverified: false, ..change(statement) };
-            let steps = tallies.iter().filter_map(|votes| match decide(votes, parameters, false) {
-                _ if statement == Held && (self.is_verified)(votes, parameters) => {
-                    Some(verify(Held))
+            let tallies = self.list_successor_tallies(state, validator);
+            let steps = tallies.iter().filter_map(|(votes, verified)| {
+                match decide(votes, parameters, false, verified) {
+                    _ if statement == Held && (self.is_verified)(verified, parameters) => {
+                        Some(verify(Held))
+                    }
+                    _ if statement == Held => Some(Validator { statement: Absent, ..validator }),
+                    Decision::Admit | Decision::AdmitWithinQuota => Some(verify(Held)),
+                    Decision::Exclude => Some(verify(Excluded)),
+                    Decision::Restore | Decision::Undecided => None,
                 }
-                _ if statement == Held => Some(Validator { statement: Absent, ..validator }),
-                Decision::Admit | Decision::AdmitWithinQuota => Some(verify(Held)),
-                Decision::Exclude => Some(verify(Excluded)),
-                Decision::Restore | Decision::Undecided => None,
             });
             return Vec::from_iter(BTreeSet::from_iter(steps));
         }
@@ -337,6 +367,10 @@ impl Model {
             successors.push(State { has_window_ended: true, ..state.clone() });
         }
         for (index, &validator) in state.validators.iter().enumerate() {
+            // Equal validators have the same steps.
+            if state.validators[..index].last() == Some(&validator) {
+                continue;
+            }
             for step in self.list_steps(state, validator, tallies) {
                 let mut next = state.replace_validator(index, Some(step));
                 next.is_witnessed |= (validator.statement, step.statement) == (Open, Held);
@@ -559,7 +593,15 @@ fn successor_of_a_silent_validator_violates_no_final_answer() {
 
 #[test]
 fn model_detects_a_successor_that_counts_its_own_statement() {
-    let model = Model { decide_as_successor: Some(Votes::decide), ..MODEL };
+    let decide: SuccessorRule =
+        |votes, parameters, has_excluded, _| votes.decide(parameters, has_excluded);
+    let model = Model { decide_as_successor: Some(decide), ..MODEL };
+    assert_violation(model, Violation::ExpiredReportCertified);
+}
+
+#[test]
+fn model_detects_unverified_successors_that_count_each_other() {
+    let model = Model { counts_unverified_successors: true, ..SILENT_PREDECESSOR_MODEL };
     assert_violation(model, Violation::ExpiredReportCertified);
 }
 

@@ -6,7 +6,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use coreguard_network::{Endpoint, TrafficClass};
 use coreguard_protocol::{
-    Hash, Parameters, PeerDetails, Slot, Tenure,
+    Hash, Parameters, PeerDetails, Reason, Slot, Tenure,
     messages::{
         Seal, SealBounds, SealRequest, SealScope, SlotList, SlotListsRequest, compute_slot_digests,
     },
@@ -19,7 +19,7 @@ use tokio::{
 use self::tally::{IndexSeal, KeySeal};
 pub use self::tally::{SealTally, SlotVotes};
 use crate::{
-    Decision, Fanout, Method, ReplyOf, RequestOf, call,
+    CallError, Decision, Fanout, Method, ReplyOf, RequestOf, call,
     methods::{GetFormerHolders, GetSeal, GetSlotLists},
 };
 
@@ -41,8 +41,9 @@ pub struct SealReader<'a> {
     parameters: &'a Parameters,
     scope: SealScope,
     own_seal: Option<KeySeal>,
-    has_lost_predecessors: bool,
     ignores_closures: bool,
+    own_lost_end: Slot,
+    checks_inheritance: bool,
     state: watch::Sender<State>,
 }
 
@@ -68,8 +69,9 @@ impl<'a> SealReader<'a> {
             parameters,
             scope,
             own_seal: None,
-            has_lost_predecessors: false,
             ignores_closures: false,
+            own_lost_end: 0,
+            checks_inheritance: false,
             state,
         }
     }
@@ -80,13 +82,18 @@ impl<'a> SealReader<'a> {
             lists.values().for_each(|list| tally.add_list(list.clone()));
             tally.add_digests(compute_slot_digests(lists))
         });
-        self.own_seal = Some(KeySeal { bounds, digest });
+        self.own_seal = Some(KeySeal::new(bounds, digest));
         self
     }
 
-    /// Sets whether the operator of the reading validator has declared its silent predecessors lost.
-    pub fn with_lost_predecessors(self, has_lost_predecessors: bool) -> Self {
-        Self { has_lost_predecessors, ..self }
+    /// Sets the slot by which the reading validator's lost predecessors have ended their tenures.
+    pub fn with_lost_predecessors(self, own_lost_end: Slot) -> Self {
+        Self { own_lost_end, ..self }
+    }
+
+    /// Sets whether each successor is asked in which slots it has yet to verify its reports.
+    pub fn with_inheritance_check(self, checks_inheritance: bool) -> Self {
+        Self { checks_inheritance, ..self }
     }
 
     /// Treats no slot as closed by a peer, so that all predecessors speak for their index. A validator
@@ -125,18 +132,22 @@ impl<'a> SealReader<'a> {
     /// Asks `current_peer`, who holds an index, and then those of its `predecessors`, newest first,
     /// that hold slots which no later holder has decided. A lost predecessor counts as an empty disk.
     pub async fn query_index(&self, current_peer: PeerDetails, predecessors: &[Tenure]) {
-        let Some(current) = self.query_key(current_peer.clone()).await else { return };
-        let mut seal = IndexSeal { current, predecessors: Vec::new() };
+        let Some(current) = self.query_holder(current_peer.clone(), predecessors.first()).await
+        else {
+            return;
+        };
+        let is_own = current_peer.id == self.endpoint.local_id();
+        let mut seal = IndexSeal { current, is_own, predecessors: Vec::new() };
         let mut answer = Some(current);
-        for Tenure { holder, end_slot } in predecessors {
+        for (index, Tenure { holder, end_slot }) in predecessors.iter().enumerate() {
             let mut slots = self.scope.anchor_slots.clone().take_while(|slot| slot < end_slot);
             let is_decided =
                 |slot| answer.is_some_and(|key| self.state.borrow().tally.has_decided(&key, slot));
             if slots.all(is_decided) {
                 break;
             }
-            answer = self.query_key(holder.to_peer()).await;
-            if answer.is_some() || !self.are_predecessors_lost(&current_peer).await {
+            answer = self.query_holder(holder.to_peer(), predecessors.get(index + 1)).await;
+            if answer.is_some() || *end_slot > self.fetch_lost_end(&current_peer).await {
                 seal.predecessors.push((*end_slot, answer));
             }
         }
@@ -150,16 +161,43 @@ impl<'a> SealReader<'a> {
         peer: PeerDetails,
         follow_up: impl Future<Output = Option<T>>,
     ) -> Option<T> {
+        let is_own = peer.id == self.endpoint.local_id();
         let (current, result) = (self.query_key(peer).await?, follow_up.await?);
-        self.update(|state| state.tally.add_index(IndexSeal { current, predecessors: Vec::new() }));
+        let seal = IndexSeal { current, is_own, predecessors: Vec::new() };
+        self.update(|state| state.tally.add_index(seal));
         Some(result)
     }
 
-    async fn are_predecessors_lost(&self, peer: &PeerDetails) -> bool {
+    async fn fetch_lost_end(&self, peer: &PeerDetails) -> Slot {
         if peer.id == self.endpoint.local_id() {
-            return self.has_lost_predecessors;
+            return self.own_lost_end;
         }
-        self.call::<GetFormerHolders>(peer, &()).await.is_some_and(|former| former.are_lost)
+        self.call::<GetFormerHolders>(peer, &()).await.map_or(0, |former| former.lost_end)
+    }
+
+    /// Asks `peer`, which took its index over from `predecessor`.
+    async fn query_holder(
+        &self,
+        peer: PeerDetails,
+        predecessor: Option<&Tenure>,
+    ) -> Option<KeySeal> {
+        let inherited_end =
+            predecessor.map_or(0, |tenure| self.parameters.get_settled_anchor_end(tenure.end_slot));
+        if !self.checks_inheritance
+            || inherited_end <= self.scope.anchor_slots.start
+            || peer.id == self.endpoint.local_id()
+        {
+            return self.query_key(peer).await;
+        }
+        // A verification removes reports from the seal, so its progress is read first.
+        let reply = call::<GetFormerHolders>(self.endpoint, &peer, self.class, &());
+        let slots = match timeout(REQUEST_TIMEOUT, reply).await.ok()? {
+            Ok(former) => former.unverified_slots,
+            // An earlier release never verifies its reports.
+            Err(CallError::Refused(refusal)) if refusal.reason == Reason::Unsupported => 0..0,
+            Err(_) => 0..inherited_end,
+        };
+        Some(KeySeal { unverified_slots: (slots.start, slots.end), ..self.query_key(peer).await? })
     }
 
     async fn query_key(&self, peer: PeerDetails) -> Option<KeySeal> {
@@ -175,13 +213,13 @@ impl<'a> SealReader<'a> {
         let digest = self.update(|State { tally, .. }| {
             let digest = digests.map_or(known_digest, |digests| tally.add_digests(digests));
             tally.add_sender(digest, peer.clone());
-            tally.add_key_seal(peer.id.0, KeySeal { bounds, digest });
+            tally.add_key_seal(peer.id.0, KeySeal::new(bounds, digest));
             digest
         });
         if self.own_seal.is_none_or(|own| own.digest != digest) {
             self.fetch_lists(&peer, digest).await;
         }
-        Some(KeySeal { bounds, digest })
+        Some(KeySeal::new(bounds, digest))
     }
 
     /// Asks `peer` for unknown lists of the seal with `digest`, unless other peers supply them first.

@@ -21,12 +21,22 @@ const MAX_HASH_COUNT: usize = 1 << 21;
 pub(super) struct KeySeal {
     pub bounds: SealBounds,
     pub digest: Hash,
+    /// The start and end of the anchor slots in which it may list what a predecessor has excluded.
+    pub unverified_slots: (Slot, Slot),
+}
+
+impl KeySeal {
+    pub fn new(bounds: SealBounds, digest: Hash) -> Self {
+        Self { bounds, digest, unverified_slots: (0, 0) }
+    }
 }
 
 /// The seals of one validator index.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct IndexSeal {
     pub current: KeySeal,
+    /// Whether the reader holds this index.
+    pub is_own: bool,
     /// Each earlier holder that was asked, newest first: the end of its tenure, and its answer.
     pub predecessors: Vec<(Slot, Option<KeySeal>)>,
 }
@@ -115,8 +125,58 @@ impl SealTally {
 
     /// Returns what `key` states about `position`, or `None` if that is not known.
     pub fn get_statement(&self, key: Public, position: ListPosition) -> Option<Statement> {
-        let (seal, ListPosition { anchor_slot, report_hash }) =
-            (self.key_seals.get(&key)?, position);
+        self.get_seal_statement(self.key_seals.get(&key)?, position)
+    }
+
+    /// Counts the statements about `position` that cover all holders of their index, except the
+    /// reader's own. It needs [`with_inheritance_check`](super::SealReader::with_inheritance_check).
+    pub fn count_verified_votes(&self, position: ListPosition) -> Votes {
+        let mut votes = Votes::default();
+        for (seal, &count) in self.index_counts.iter().filter(|(seal, _)| !seal.is_own) {
+            if let Some(statement) = self.get_verified_statement(seal, position) {
+                votes.add(statement, count);
+            }
+        }
+        votes
+    }
+
+    /// Returns whether the reader's statement about `position` covers all holders of its index.
+    pub fn is_own_statement_verified(&self, position: ListPosition) -> bool {
+        (self.index_counts.keys())
+            .any(|seal| seal.is_own && self.get_verified_statement(seal, position).is_some())
+    }
+
+    /// Returns `None` if an earlier holder may have an exclusion that the current one does not state.
+    fn get_verified_statement(
+        &self,
+        seal: &IndexSeal,
+        position: ListPosition,
+    ) -> Option<Statement> {
+        let slot = position.anchor_slot;
+        let get_statement = |key: &KeySeal| {
+            let is_unverified = (key.unverified_slots.0..key.unverified_slots.1).contains(&slot);
+            self.get_seal_statement(key, position)
+                .filter(|&statement| statement != Statement::Held || !is_unverified)
+        };
+        let statement = get_statement(&seal.current)?;
+        if matches!(statement, Statement::Held | Statement::Excluded) {
+            return Some(statement);
+        }
+        for (tenure_end, predecessor) in &seal.predecessors {
+            if slot >= self.parameters.get_settled_anchor_end(*tenure_end) {
+                break;
+            }
+            match get_statement(predecessor.as_ref()?)? {
+                Statement::Held => break,
+                Statement::Excluded => return None,
+                Statement::Open | Statement::Absent => {}
+            }
+        }
+        Some(statement)
+    }
+
+    fn get_seal_statement(&self, seal: &KeySeal, position: ListPosition) -> Option<Statement> {
+        let ListPosition { anchor_slot, report_hash } = position;
         let statement = seal.bounds.get_statement(&self.parameters, anchor_slot);
         Some(match self.find_list(seal, anchor_slot)?.map(|digest| &self.lists[&digest]) {
             Some(list) if list.held.contains(&report_hash) => Statement::Held,
@@ -309,14 +369,46 @@ mod tests {
         tally.add_list(list);
         tally.evict_lists(None);
         let bounds = SealBounds { current_slot: 1, sealed_end: 1, closed_end: 0 };
-        tally
-            .add_index(IndexSeal { current: KeySeal { bounds, digest }, predecessors: Vec::new() });
+        let current = KeySeal::new(bounds, digest);
+        tally.add_index(IndexSeal { current, is_own: false, predecessors: Vec::new() });
     }
 
     fn compute_test_hash(seed: u32, index: u32) -> Hash {
         let mut hash = [0; 32];
         hash[..8].copy_from_slice(&(u64::from(seed) << 32 | u64::from(index)).to_be_bytes());
         hash
+    }
+
+    #[test]
+    fn statement_is_verified_only_if_it_covers_the_earlier_holders() {
+        let position = ListPosition::from_slot(0);
+        let list = SlotList { held: [position.report_hash].into(), unsure: BTreeSet::new() };
+        let all_digests = [SlotDigests::new(), [(0, compute_digest(&list))].into()];
+        let [absent, excluded, held] = [(0, 0), (1, 0), (1, 1)].map(|(closed_end, index)| {
+            let bounds = SealBounds { current_slot: 100, sealed_end: 1, closed_end };
+            KeySeal::new(bounds, compute_digest(&all_digests[index]))
+        });
+        let unverified = KeySeal { unverified_slots: (0, 1), ..held };
+        let cases = [
+            (held, vec![None], 1),
+            (unverified, vec![], 0),
+            (excluded, vec![None], 1),
+            (absent, vec![Some(absent)], 1),
+            (absent, vec![Some(held), None], 1),
+            (absent, vec![Some(unverified)], 0),
+            (absent, vec![Some(excluded)], 0),
+            (absent, vec![Some(absent), None], 0),
+            (absent, vec![None, Some(held)], 0),
+        ];
+        for (index, (current, answers, expected_count)) in cases.into_iter().enumerate() {
+            let mut tally = SealTally::new(Parameters::new(6, Duration::ZERO), 0..1);
+            tally.add_list(list.clone());
+            all_digests.iter().for_each(|digests| _ = tally.add_digests(digests.clone()));
+            let predecessors = answers.into_iter().map(|answer| (100, answer)).collect();
+            tally.add_index(IndexSeal { current, is_own: false, predecessors });
+            let vote_count = tally.count_verified_votes(position).count_all();
+            assert_eq!(vote_count, expected_count, "case {index}");
+        }
     }
 
     #[test]

@@ -175,3 +175,22 @@ fn one_shot_calls_wait_for_a_slow_name_server() {
         assert_eq!(create_client().list_guarantees(0, 0..u32::MAX).await.unwrap().len(), 1);
     });
 }
+
+#[test]
+fn replaced_validator_is_released_after_its_successor_has_moved() {
+    for is_down_during_move in [false, true] {
+        run_with(ClusterConfig { epoch_count: 1, ..ClusterConfig::new(1, 6) }, async |cluster| {
+            let successor = cluster.replace_validator(0, 20);
+            cluster.publish_schedule().await;
+            cluster.restart([successor]).await;
+            cluster.wait_for_slot(cluster.parameters().get_epoch_start(4)).await;
+            cluster.kill(is_down_during_move.then_some(0));
+            move_host(cluster, successor, get_address(NEW_HOST + successor).to_string()).await;
+            sleep(Duration::from_secs(30)).await;
+            cluster.restart(is_down_during_move.then_some(0)).await;
+            sleep(Duration::from_secs(40)).await;
+            let status = cluster.create_client().fetch_network_status().await.unwrap();
+            assert!(status.replaced_validators[0].may_stop, "{:?}", status.replaced_validators);
+        });
+    }
+}

@@ -397,3 +397,31 @@ fn reports_just_below_two_thirds_stay_within_the_quota() {
 fn replacement_does_not_multiply_the_quota_of_a_guarantor_group() {
     check_quota_with_five_holders(true);
 }
+
+/// One group uses its quota, and the next signs one more report with the same anchor. Three of six
+/// validators hold that report.
+#[test]
+fn report_of_a_later_group_does_not_count_against_the_quota_of_its_anchors_rotation() {
+    run_with(ClusterConfig::new(1, 6), async |cluster| {
+        let (package, pair, slot) =
+            (prepare_small(cluster, 0), cluster.get_pair(0), cluster.get_slot());
+        let forgeries = Vec::from_iter(
+            (0..QUOTA).map(|_| cluster.forge(&package, RepeatedKey::SegmentsRoot, pair, slot)),
+        );
+        let peer = FaultyPeer::start(cluster, pair[0]);
+        peer.distribute(Route::Push, &forgeries).await;
+        drop(peer);
+        cluster.restart([pair[0]]).await;
+        cluster.wait_for_slot(cluster.parameters().get_rotation(slot).end).await;
+        let (group, others) = (cluster.get_guarantors(0), list_non_guarantors(cluster, 0));
+        let lead = *group.iter().find(|&&host| host != pair[0]).unwrap();
+        cluster.kill(others.clone());
+        submit_to(&cluster.create_client(), lead, &package.signed).await.unwrap_err();
+        cluster.wait_slots(30).await;
+        assert!(cluster.has_shards(lead, from_ref(&package)));
+        cluster.restart(others.clone()).await;
+        for host in others {
+            wait_for_shards(cluster, host, from_ref(&package), 30).await;
+        }
+    });
+}

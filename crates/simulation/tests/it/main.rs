@@ -49,6 +49,7 @@ mod successors;
 mod supervision;
 mod support;
 mod sync;
+mod takeovers;
 mod threads;
 mod tickets;
 mod withdrawal;

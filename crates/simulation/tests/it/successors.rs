@@ -8,7 +8,7 @@ use coreguard_client::{SubmitError, SubmitOptions};
 use coreguard_coding::EncodedPackage;
 use coreguard_protocol::{
     Slot, codec,
-    messages::{GuaranteeKey, ListPosition, MAX_REQUESTED_POSITIONS, kind},
+    messages::{GuaranteeKey, ListPosition, MAX_REQUESTED_POSITIONS, Seal, kind},
 };
 use coreguard_simulation::{
     Cluster, ClusterConfig, FaultyPeer, Forgery, HostIndex, RepeatedKey, Route, TestPackage,
@@ -21,15 +21,21 @@ fn create_config(takeover_slot: Slot) -> ClusterConfig {
     ClusterConfig { epoch_count: takeover_slot / 12, ..ClusterConfig::new(1, 6) }
 }
 
-async fn is_assured_by(cluster: &mut Cluster, host: HostIndex, package: &TestPackage) -> bool {
+pub async fn is_assured_by(cluster: &mut Cluster, host: HostIndex, package: &TestPackage) -> bool {
     let (client, request) = (cluster.create_client(), codec::encode(&package.report.hash()));
     exchange(client.endpoint(), host, kind::GET_ASSURANCE, &[&request]).await.is_ok()
 }
 
-async fn expect_expiry(cluster: &mut Cluster, package: &TestPackage) {
+pub async fn expect_expiry(cluster: &mut Cluster, package: &TestPackage) {
     let options = SubmitOptions { timeout: Duration::from_secs(300), ..Default::default() };
     let result = cluster.create_client().submit(&package.signed, options).await;
     assert!(matches!(result, Err(SubmitError::Expired(_))), "{result:?}");
+}
+
+/// Declares the first holder of the index of `successor` lost.
+pub fn declare_predecessor_lost(cluster: &mut Cluster, successor: HostIndex) {
+    let key = cluster.get_host(cluster.get_host(successor).validator).get_key().public();
+    cluster.hosts[usize::from(successor)].settings.lost_predecessor = Some(key);
 }
 
 /// Leaves a package with three holders, which it returns. The three other validators first run
@@ -280,7 +286,7 @@ fn slots_close_after_the_loss_of_most_keys_only_once_operators_declare_it() {
         assert!(!cluster.get_host(5).get_status().unwrap().custody.is_complete_before(100));
 
         for &host in &successors {
-            cluster.hosts[usize::from(host)].settings.is_predecessor_lost = true;
+            declare_predecessor_lost(cluster, host);
         }
         cluster.restart(successors.clone()).await;
         expect_expiry(cluster, &unsent_package).await;
@@ -299,7 +305,7 @@ fn package_that_a_dead_validator_leaves_undecided_expires_once_it_is_declared_lo
         submit_to(&cluster.create_client(), group[0], &package.signed).await.unwrap_err();
         cluster.wait_slots(30).await;
         let successor = cluster.replace_validator(others[0], 100);
-        cluster.hosts[usize::from(successor)].settings.is_predecessor_lost = true;
+        declare_predecessor_lost(cluster, successor);
         cluster.restart(others[1..].iter().copied().chain([successor])).await;
         cluster.publish_schedule().await;
         cluster.wait_for_slot(60).await;
@@ -345,6 +351,30 @@ fn certified_package_is_confirmed_with_a_third_down_and_an_uncertified_one_is_no
         let client = cluster.create_client();
         let results = client.check_certified(&[certified, forgery.guarantee]).await;
         assert_eq!(results.unwrap(), [Some(true), None]);
+    });
+}
+
+#[test]
+fn validator_that_omits_a_report_and_calls_it_missing_cancels_no_other_vote() {
+    run_with(ClusterConfig::new(1, 6), async |cluster| {
+        let package = prepare_small(cluster, 0);
+        let guarantee = certify(cluster, &package).await.guarantee().clone();
+        let position = ListPosition::from(&guarantee);
+        cluster.get_host(5).behavior.lock().rewrite = Some(Box::new(move |context, message| {
+            Some(match context.kind {
+                _ if context.is_initiator => message,
+                kind::GET_SEAL => codec::encode(&Seal {
+                    digests: Some([].into()),
+                    ..codec::decode(&message).unwrap()
+                }),
+                kind::LIST_MISSING_SHARDS => codec::encode(&vec![position]),
+                _ => message,
+            })
+        }));
+        cluster.wait_slots(40).await;
+        cluster.kill([4, 5]);
+        let results = cluster.create_client().check_certified(&[guarantee]).await;
+        assert_eq!(results.unwrap(), [Some(true)]);
     });
 }
 

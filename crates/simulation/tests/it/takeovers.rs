@@ -1,0 +1,223 @@
+//! A takeover loses neither the exclusions nor the shards of its index.
+
+#![allow(clippy::unwrap_used, reason = "a panic fails the test")]
+
+use std::{slice::from_ref, sync::Arc, time::Duration};
+
+use coreguard_coding::EncodedPackage;
+use coreguard_network::simulation::Link;
+use coreguard_protocol::{
+    Slot, codec,
+    messages::{Seal, kind},
+};
+use coreguard_simulation::{
+    Cluster, ClusterConfig, FaultyPeer, Forgery, HostIndex, Route, get_peer,
+};
+use coreguard_store::FileSystem;
+
+use crate::{
+    successors::{declare_predecessor_lost, expect_expiry, is_assured_by},
+    support::*,
+};
+
+const EPOCH_SLOTS: Slot = 120;
+
+fn create_config() -> ClusterConfig {
+    let mut config = ClusterConfig { epoch_count: 1, ..ClusterConfig::new(1, 6) };
+    config.parameters.epoch_slots = EPOCH_SLOTS;
+    config
+}
+
+/// Replaces one of `indices` in each epoch from the second on, and returns the successors.
+async fn replace_validators(cluster: &mut Cluster, indices: &[HostIndex]) -> Vec<HostIndex> {
+    let successors = indices.iter().map(|&index| cluster.replace_validator(index, 1)).collect();
+    cluster.append_record(10, |_| {});
+    cluster.publish_schedule().await;
+    successors
+}
+
+/// Lets a package expire whose guarantee all validators had, and replaces two honest excluders. Two
+/// faulty guarantors and one honest validator then list the report.
+#[test]
+fn two_successors_of_silent_validators_admit_no_expired_report() {
+    run_with(create_config(), async |cluster| {
+        let (pair, others) = (cluster.get_pair(0), list_non_guarantors(cluster, 0));
+        let package = prepare_small(cluster, 0);
+        let guarantee = sign_guarantee(cluster, package.report.clone());
+        let successors = replace_validators(cluster, &others[..2]).await;
+        let peer = FaultyPeer::start(cluster, pair[0]);
+        cluster.wait_slots(2).await;
+        let forgery = Forgery { guarantee, shards: None };
+        peer.distribute(Route::Announcement, from_ref(&forgery)).await;
+        drop(peer);
+        cluster.restart([pair[0]]).await;
+        cluster.wait_slots(32).await;
+        let stopped_hosts = [successors[0], successors[1], others[2]];
+        cluster.kill(stopped_hosts);
+        expect_expiry(cluster, &package).await;
+
+        cluster.wait_for_slot(2 * EPOCH_SLOTS + 2).await;
+        cluster.kill(others[..2].iter().copied());
+        let (code, bundle) = (cluster.parameters().code(), package.bundle.encoded());
+        let shards = Some(Arc::new(EncodedPackage::encode(code, bundle, &package.exports)));
+        let forgery = Forgery { shards, ..forgery };
+        let peers = pair.map(|host| FaultyPeer::start(cluster, host));
+        for peer in &peers {
+            peer.distribute(Route::Listing, from_ref(&forgery)).await;
+        }
+        cluster.restart(stopped_hosts).await;
+        cluster.wait_slots(40).await;
+        for host in successors {
+            assert!(!is_assured_by(cluster, host, &package).await, "host {host} assured it");
+        }
+    });
+}
+
+#[test]
+fn successors_of_over_a_third_assure_old_packages_once_their_predecessors_return() {
+    run_with(create_config(), async |cluster| {
+        let package = certify_small(cluster, 0).await;
+        let successors = replace_validators(cluster, &[0, 1, 2]).await;
+        cluster.restart(successors.clone()).await;
+        cluster.wait_for_slot(EPOCH_SLOTS - 4).await;
+        cluster.kill((0..3).chain(successors.clone()));
+        cluster.wait_for_slot(3 * EPOCH_SLOTS).await;
+        cluster.restart(successors.clone()).await;
+        cluster.wait_slots(30).await;
+        let listed = cluster.create_client().list_guarantees(0, 0..EPOCH_SLOTS).await;
+        assert!(!listed.is_ok_and(|guarantees| guarantees.is_empty()));
+
+        cluster.restart(0..3).await;
+        cluster.wait_slots(40).await;
+        for host in successors {
+            let status = cluster.get_host(host).get_status().unwrap().custody;
+            assert!(status.is_complete_before(EPOCH_SLOTS), "host {host}: {status:?}");
+            assert!(cluster.has_shards(host, from_ref(&package)));
+        }
+    });
+}
+
+#[test]
+fn predecessor_without_its_volume_may_not_stop_while_its_successor_lacks_shards() {
+    run_with(ClusterConfig { epoch_count: 2, ..ClusterConfig::new(1, 6) }, async |cluster| {
+        let package = certify_small(cluster, 0).await;
+        let successor = replace_validators(cluster, &[2]).await[0];
+        cluster.get_host(successor).behavior.lock().rewrite = Some(Box::new(|context, message| {
+            let is_shard_request = context.kind < 200 || context.kind == kind::COPY_SHARDS;
+            (!is_shard_request).then_some(message)
+        }));
+        cluster.restart([successor]).await;
+        cluster.wait_for_slot(cluster.parameters().get_epoch_start(4)).await;
+        cluster.wipe_disk(2);
+        cluster.restart([2]).await;
+        cluster.wait_slots(8).await;
+        let client = cluster.create_client();
+        let fetch_may_stop =
+            async || client.fetch_network_status().await.unwrap().replaced_validators[0].may_stop;
+        assert!(!cluster.has_shards(successor, from_ref(&package)));
+        assert!(!fetch_may_stop().await);
+
+        cluster.get_host(successor).behavior.lock().rewrite = None;
+        wait_for_shards(cluster, successor, from_ref(&package), 40).await;
+        cluster.wait_slots(2).await;
+        assert!(fetch_may_stop().await);
+    });
+}
+
+#[test]
+fn predecessor_that_reveals_one_slot_per_reading_does_not_disable_its_successor() {
+    run_with(create_config(), async |cluster| {
+        let package = certify_small(cluster, 0).await;
+        let successor = replace_validators(cluster, &[2]).await[0];
+        cluster.restart([successor]).await;
+        cluster.wait_for_slot(EPOCH_SLOTS).await;
+        cluster.network.set_link(2, Link { delay: Duration::from_secs(1), ..cluster.link });
+        let mut unanswered_slot = 0;
+        cluster.get_host(2).behavior.lock().rewrite = Some(Box::new(move |context, message| {
+            let is_reply = context.kind == kind::GET_SEAL && !context.is_initiator;
+            if !is_reply || context.peer != get_peer(successor).id {
+                return Some(message);
+            }
+            unanswered_slot += 1;
+            // No list has this digest.
+            let digests = Some([(unanswered_slot, [1; 32])].into());
+            Some(codec::encode(&Seal { digests, ..codec::decode(&message).unwrap() }))
+        }));
+        let is_complete = |cluster: &Cluster| {
+            let status = cluster.get_host(successor).get_status().unwrap().custody;
+            status.is_complete_before(package.signed.anchor_slot + 1)
+        };
+        tokio::time::sleep(Duration::from_secs(10)).await;
+        let was_complete = is_complete(cluster);
+        tokio::time::sleep(Duration::from_secs(50)).await;
+        assert!(is_assured_by(cluster, successor, &package).await);
+        assert_eq!((was_complete, is_complete(cluster)), (false, true));
+    });
+}
+
+#[test]
+fn copied_declaration_of_a_lost_key_does_not_cover_a_later_predecessor() {
+    run_with(create_config(), async |cluster| {
+        let successors = replace_validators(cluster, &[2, 2]).await;
+        successors.iter().for_each(|&host| declare_predecessor_lost(cluster, host));
+        cluster.kill([2]);
+        cluster.restart([successors[0]]).await;
+        cluster.wait_for_slot(EPOCH_SLOTS + 8).await;
+        cluster.kill([5]);
+        let package = certify_small(cluster, 0).await;
+        cluster.wait_for_slot(2 * EPOCH_SLOTS).await;
+
+        // All holders are silent, and two thirds have never heard of the package.
+        cluster.kill([successors[0]]);
+        [3, 4].into_iter().for_each(|host| cluster.stall_replies(host, &[kind::GET_SEAL]));
+        [0, 1].into_iter().for_each(|host| cluster.wipe_disk(host));
+        cluster.restart([0, 1, 5, successors[1]]).await;
+        cluster.wait_slots(20).await;
+        [3, 4].into_iter().for_each(|host| cluster.get_host(host).behavior.lock().rewrite = None);
+        cluster.restart([successors[0]]).await;
+        wait_for_shards(cluster, 5, from_ref(&package), 60).await;
+    });
+}
+
+/// Restarts `host` without the state files that 5c6e8ca does not write.
+async fn restart_as_upgrade(cluster: &mut Cluster, host: HostIndex) {
+    let disk = cluster.get_host(host).disk.snapshot();
+    for (path, _) in disk.list_files() {
+        if path.ends_with("checkpoint") || path.ends_with("inherited-exclusions") {
+            disk.remove(&path).unwrap();
+        }
+    }
+    cluster.replace_disk(host, disk);
+    cluster.restart([host]).await;
+    let deadline = tokio::time::Instant::now() + Duration::from_secs(120);
+    while cluster.get_host(host).get_status().unwrap().is_checking_history {
+        assert!(
+            tokio::time::Instant::now() < deadline,
+            "host {host} is still checking its history"
+        );
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+}
+
+#[test]
+fn upgraded_validator_becomes_ready_among_peers_that_serve_no_seals() {
+    run_with(ClusterConfig::new(1, 6), async |cluster| {
+        cluster.wait_slots(40).await;
+        (1..6).for_each(|host| cluster.stall_replies(host, &[kind::GET_SEAL]));
+        restart_as_upgrade(cluster, 0).await;
+        assert!(cluster.get_host(0).get_status().unwrap().custody.unsynced_slot_count > 0);
+    });
+}
+
+#[test]
+fn upgraded_successor_becomes_ready_only_once_it_assures_its_shards() {
+    run_with(create_config(), async |cluster| {
+        let package = certify_small(cluster, 0).await;
+        let successor = replace_validators(cluster, &[2]).await[0];
+        cluster.restart([successor]).await;
+        cluster.wait_for_slot(2 * EPOCH_SLOTS).await;
+        cluster.stall_replies(2, &[kind::GET_SEAL]);
+        restart_as_upgrade(cluster, successor).await;
+        assert!(is_assured_by(cluster, successor, &package).await);
+    });
+}

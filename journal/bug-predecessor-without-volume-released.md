@@ -1,0 +1,13 @@
+# A predecessor without its volume was released
+
+An independent tester of replacements suspected it, and the simulation reproduced it. It has no script. A replaced validator on an empty directory was in `replaced_may_stop` while its successor lacked a certified shard.
+
+**Cause.** The predecessor names its shards to the successor, and had none to name. The successor then recorded the release, so peers no longer waited for that key.
+
+**Fix.** A release also needs a successor that has caught up with its peers. It is either complete for the predecessor's tenure, or synced with no shard that it may still obtain. Completeness alone was rejected, because one unsure report or another index's silent predecessor would block the release until expiry.
+
+**Test.** `predecessor_without_its_volume_may_not_stop_while_its_successor_lacks_shards`.
+
+**Cost.** Two requests per pass. A predecessor also waits while its successor repairs shards that neither has.
+
+**Limit.** If fewer than R other validators hold a shard and the empty predecessor denies it too, the successor takes it for unrecoverable. More than a third of its assurers are then without their data.
