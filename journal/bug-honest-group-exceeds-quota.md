@@ -16,4 +16,4 @@ A lead leaves room for twice its own admissions of the slot. Otherwise three lea
 
 **Rejected.** Deriving the quota from the roster lets faulty groups overflow `MAX_SLOT_LISTS_LEN` at 1,023 validators.
 
-**Open, by reading only.** `select_within_quota` in `custody/admission.rs` counts by the rotation of the anchor, although later groups can sign those anchors too. If a flood's backlog brings one rotation's anchors above 84 reports, a report that under two thirds hold is not copied, and its slot stays incomplete. Counting by the guarantee's rotation should fix that. It was not attempted, and the simulation's gauge `over_quota_slot_count` would have to follow.
+Repair counted the quota [by the wrong rotation](bug-quota-counts-anchors.md).

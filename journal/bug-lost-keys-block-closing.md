@@ -4,7 +4,7 @@ An independent tester of the operator's tools found it, with `operator/lost_keys
 
 **Cause.** An index whose predecessor is silent does not count as sealed, since that key may hold the only honest copy of a certified report. With more than a third of such indices, nobody can close a slot.
 
-**Fix.** The operator of a successor sets `is_predecessor_lost`. Peers learn of it over CE 238, and its silent predecessors then count as empty disks in seals and shard polls. A predecessor that answers still counts. The recovery procedure now has this step.
+**Fix.** The operator of a successor sets `lost_predecessor`. Peers learn of it over CE 238, and its silent predecessors then count as empty disks in seals and shard polls. A predecessor that answers still counts. The recovery procedure now has this step.
 
 No rule can replace the declaration. Predecessors that are lost look like predecessors that are cut off, and closing without the latter excludes a certified report (`successor_of_a_silent_holder_does_not_help_to_close_a_slot`). Closing later slots beyond a gap was also considered. A seal has one `closed_end`, so a reply across the gap would either exclude the gap or hide later exclusions, and both are unsafe.
 

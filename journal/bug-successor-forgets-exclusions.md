@@ -16,4 +16,4 @@ A review of custody found it in simulation seeds 500346 and 501047: an `Expired`
 
 **Cost:** such a successor reads its history's seals once more, is incomplete meanwhile, and needs a quorum for that.
 
-**What remains:** the rules tolerate one silent predecessor besides a lying third. Each further one counts as a lost disk, and no rule can avoid that in general: if the V/3 + 1 honest excluders all disappear, nothing records the exclusion.
+These rules tolerated one silent predecessor besides a lying third. [A later fix](bug-successors-verify-each-other.md) covers several.

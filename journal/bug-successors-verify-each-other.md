@@ -8,7 +8,7 @@ A review of custody found it by reading, as the rest of [an earlier bug](bug-suc
 
 **Fix.** It counts only *verified* statements (`SealTally::count_verified_votes`). `Held` is verified unless its sender names that slot as unverified over CE 238, which is read before the seal. `Absent` and `Open` are verified only if each predecessor that can have closed the slot answers without an exclusion. All other statements count as silence. The same test applies to the successor's own predecessor, which may not have inherited from the one before it.
 
-The earlier entry said that no rule can avoid this. That holds only for rules that always make progress. With more than a third of such successors, they now wait until a predecessor returns or is declared lost.
+The first conclusion was that no rule can avoid this, since all honest excluders may be gone. That holds only for rules that always make progress. With more than a third of such successors, they now wait until a predecessor returns or is declared lost.
 
 **Rejected.** Quarantining each report that lacks verified statements turns `Held` into `Absent` at all those successors, and two thirds of them would then deny a certified report.
 

@@ -12,4 +12,4 @@ The successor cannot poll CE 236 instead, because the operator may stop the pred
 
 **Cost.** One request per poll and unreachable former holder, and the state file `released-predecessors`. A successor with a full disk releases nobody.
 
-**What remains.** A successor that loses its disk, or whose predecessor ran an earlier release, has no record. `is_predecessor_lost` then has the same effect.
+**What remains.** A successor that loses its disk, or whose predecessor ran an earlier release, has no record. `lost_predecessor` then has the same effect.

@@ -4,6 +4,6 @@ Status: open
 
 An independent tester of custody found it, with `custody/undecided_with_one_validator_down`. Of six validators, two hold the report, three do not, and one never returns. Replacing that one changed nothing.
 
-**Fixed.** A replacement ends the wait if the successor has `is_predecessor_lost` (`bug-lost-keys-block-closing.md`). The script's `--replace` sets it. The test is `package_that_a_dead_validator_leaves_undecided_expires_once_it_is_declared_lost`.
+**Fixed.** A replacement ends the wait if the successor has `lost_predecessor` (`bug-lost-keys-block-closing.md`). The script's `--replace` sets it. The test is `package_that_a_dead_validator_leaves_undecided_expires_once_it_is_declared_lost`.
 
 **Open.** No rule decides while the sixth validator is merely silent. Either it and two liars among the three have completed a certificate, or the two holders are liars that signed the report after its window. The same seals come from both histories. Excluding denies a certified package in the first, and admitting lets two keys add history in the second. `model_detects_either_decision_with_one_silent_validator` tries both rules, and finds both violations. The script without options still fails.

@@ -6,6 +6,8 @@ Each was tried on separate processes of the unchanged binary of c3a6f3c or 940aa
 
 CE 226 and 252 have new meanings, although 6912f48 still serves the old ones. Its validators therefore do not refuse `GetProposal` as `Unsupported`. A new authority logged "0 validators confirmed the schedule" with six of them and "2 validators" with four, and the schedule ended. The authority of 5c6e8ca extends it. The changelog says to upgrade the authority last, which avoids this. A script would need the old binary.
 
+The simulation reproduced two more: [a copied declaration](bug-lost-declaration-covers-live-predecessor.md) and [a predecessor without its volume](bug-predecessor-without-volume-released.md).
+
 ## Held
 
 | Lead | Tried | Result |
@@ -21,8 +23,6 @@ CE 226 and 252 have new meanings, although 6912f48 still serves the old ones. It
 ## Not tried
 
 - The authority keeps its last valid target, but checks that again against each new record. If an interrupted proposal puts a key at one index, and an adopted edit at another, `check_indices` then fails before every signature, until the file is corrected. This is fixed: see `bug-interrupted-proposal-stops-schedule.md`.
-- `is_predecessor_lost` names no tenure. The guide's `cp validator-5/config.toml` passes it to the next successor, whose predecessor is alive. Without it, that successor learns nothing of the lost key, because CE 237 carries only released tenures.
-- A predecessor that starts without its volume has no shards to confirm, so its successor records it as released for good.
 - Directories on overlayfs may change their inode numbers after eviction from the cache, which `PinnedPaths` would take for a replacement.
 - `assuring_count` includes a validator that does not answer the custody request. This is fixed: see `dropped-errors.md`.
 - Relocation (6fb16e9) was only read. Empty a disk after a whole retention window, then restart it, restore a live backup or roll back right after each section is deleted.
