@@ -8,12 +8,12 @@ use crate::{Error, FetchOptions, Recovery, race_with_fallback, recovery::Fetch};
 
 impl Recovery {
     /// Returns the work package that `guarantee` names, without its extrinsics and imported data.
+    /// It imports nothing, so a validator too tries it after retention.
     pub async fn fetch_package_header(
         &self,
         guarantee: &VerifiedGuarantee,
         options: FetchOptions,
     ) -> Result<Package, Error> {
-        self.check_readable(guarantee)?;
         self.fetch_work_package(guarantee, &Fetch::start(options)).await
     }
 

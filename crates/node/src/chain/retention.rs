@@ -1,9 +1,9 @@
 //! Measures the age of stored data by this validator's running time, so that no error of the
 //! network's time deletes it early. See `journal/bug-shared-clock-error-deletes-data.md`.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, ops::Range, sync::Arc, time::Duration};
 
-use coreguard_protocol::{Parameters, codec};
+use coreguard_protocol::{Parameters, Slot, codec};
 use coreguard_runtime::Clock;
 use coreguard_store::StateFiles;
 use tokio::time::sleep;
@@ -171,6 +171,20 @@ impl Chain {
         }
     }
 
+    /// Drops the mark at time zero if it protects nothing, as in a new network. `stored_anchors` must
+    /// contain the anchor of every report that more than a third of the validators hold.
+    pub fn drop_unused_mark(&self, stored_anchors: Range<Slot>) {
+        let (parameters, clock) = (self.parameters(), &mut *self.retention_clock.lock());
+        if let [first, second, ..] = clock.marks[..]
+            && first.extrapolate_time(clock.running_time) < parameters.get_slot_start(0)
+            && (stored_anchors.is_empty()
+                || stored_anchors.start >= parameters.get_slot(second.confirmed_time))
+        {
+            clock.marks.remove(0);
+            clock.may_be_upgraded = false;
+        }
+    }
+
     /// It blocks on the disk. Counting does not depend on it, or a full disk would never empty.
     pub fn save_running_time(&self, files: &StateFiles) -> Result<(), coreguard_store::Error> {
         let value = {
@@ -183,8 +197,6 @@ impl Chain {
 
 #[cfg(test)]
 mod tests {
-    use coreguard_protocol::Slot;
-
     use super::*;
 
     const RETENTION_SLOTS: Slot = 10_000;

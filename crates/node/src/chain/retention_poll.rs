@@ -37,22 +37,29 @@ impl Peers {
         let max_lag = (parameters.slot_duration() * (parameters.retention_slots / MAX_LAG_DIVISOR))
             .max(min_interval);
         // After a jump or an outage of the whole network, all validators lag for a retention period.
-        let (backoff, mut retry_index) = (Backoff::new(min_interval, max_lag), 0);
+        let (backoff, mut retry_index) = (Backoff::new(min_interval, max_lag), 0_u32);
         loop {
-            sleep(backoff.get_delay(retry_index, chain.own_key)).await;
+            chain.agreement.wait_for_expiry_time().await;
             let (own_time, stated_time) = {
                 let clock = chain.retention_clock.lock();
                 (clock.get_time(), clock.get_stated_time())
             };
-            // Until a slot has expired, only the save of the running time waits for a poll.
-            let is_needed = chain.get_expired_anchor_end() > 0 || stated_time.is_none();
-            match own_time.zip(chain.agreement.get_expiry_time()).filter(|_| is_needed) {
-                Some((own_time, confirmed_time)) if own_time + max_lag < confirmed_time => {
-                    self.adopt_retention_time(own_time, confirmed_time).await;
-                    retry_index = retry_index.saturating_add(1);
-                }
-                _ => retry_index = 0,
+            let may_be_upgraded = own_time != stated_time;
+            // An empty disk asks before it is whole. An upgraded one gives all peers time to connect.
+            if may_be_upgraded {
+                sleep(min_interval).await;
             }
+            let confirmed_time = chain.agreement.wait_for_expiry_time().await;
+            let own_time = chain.retention_clock.lock().get_time().unwrap_or(confirmed_time);
+            if may_be_upgraded
+                || own_time.max(parameters.get_slot_start(0)) + max_lag < confirmed_time
+            {
+                self.adopt_retention_time(own_time, confirmed_time).await;
+                retry_index = retry_index.saturating_add(1);
+            } else {
+                retry_index = 0;
+            }
+            sleep(backoff.get_delay(retry_index.saturating_sub(1), chain.own_key)).await;
         }
     }
 

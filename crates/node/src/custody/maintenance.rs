@@ -8,7 +8,7 @@ use coreguard_store::Store;
 use rand::Rng;
 use tokio::time::sleep;
 
-use super::Synchronizer;
+use super::{Synchronizer, parents::get_deletion_delay};
 use crate::chain::Chain;
 
 /// Reads 10.7 TB, a full retention window at full load, in about 15 days.
@@ -29,7 +29,8 @@ impl Synchronizer {
             if round % MEMORY_RELEASE_INTERVAL_SLOTS == 0 {
                 release_free_memory().await;
             }
-            let anchor_end = self.chain.get_deletable_anchor_end();
+            let delay_slots = get_deletion_delay(self.chain.parameters());
+            let anchor_end = self.chain.get_deletable_anchor_end().saturating_sub(delay_slots);
             let (store, chain) = (self.custody.catalog.store.clone(), self.chain.clone());
             let is_save_due = round % SCRUB_SAVE_INTERVAL_SLOTS == 0;
             let job = move || maintain(&store, &chain, anchor_end, is_save_due);

@@ -93,6 +93,14 @@ impl Synchronizer {
         loop {
             self.chain.agreement.wait_for_expiry_time().await;
             let pending = self.update_skipped_slots();
+            let slot = self.chain.get_current_slot();
+            if pending.is_empty()
+                && self.custody.progress.get_first_synced_anchor(slot) == 0
+                && !self.custody.seals.has_unsure(0..Slot::MAX)
+                && self.custody.catalog.check_index().is_ok()
+            {
+                self.chain.drop_unused_mark(self.custody.catalog.store.get_anchor_slots());
+            }
             if pending != saved {
                 let files = self.custody.catalog.store.files().clone();
                 let value = codec::encode(&(pending.start, pending.end));

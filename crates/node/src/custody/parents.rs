@@ -14,7 +14,7 @@ use std::{
 
 use coreguard_network::TrafficClass;
 use coreguard_protocol::{
-    Reason, Slot, VerifiedGuarantee, WorkPackageHash, messages::GuaranteeKey,
+    Parameters, Reason, Slot, VerifiedGuarantee, WorkPackageHash, messages::GuaranteeKey,
 };
 use coreguard_recovery::{FetchOptions, Source};
 use coreguard_refine::is_report_of;
@@ -39,6 +39,14 @@ const MAX_ATTEMPT_COUNT: u32 = 16;
 const REQUEST_RATE_DIVISOR: u32 = 16;
 /// The pairs of a slot and a core whose reports one step of the search after a start reads.
 const CORE_SLOTS_PER_SEARCH_STEP: Slot = 512;
+/// The delay of deletion adds at most one part in this many to disk use.
+const MAX_DELAY_DIVISOR: Slot = 32;
+
+/// Returns the slots for which an expired parent stays, so that a child from its last slot can arrive
+/// and cause a check.
+pub(super) fn get_deletion_delay(parameters: &Parameters) -> Slot {
+    parameters.get_settled_slot(0).min(parameters.retention_slots / MAX_DELAY_DIVISOR)
+}
 
 /// The parents of newly stored reports, each with the anchor slot of its newest child.
 #[derive(Default)]

@@ -278,3 +278,22 @@ fn expired_report_of_another_core_neither_verifies_nor_hides_a_parent() {
         });
     }
 }
+
+#[test]
+fn import_at_the_end_of_the_parents_retention_is_verified() {
+    let mut config = ClusterConfig::new(1, 9);
+    config.parameters.retention_slots = 40;
+    run_with(config, async |cluster| {
+        let parent = certify_small(cluster, 0).await;
+        let expiry_slot = cluster.parameters().get_expiry_slot(parent.signed.anchor_slot);
+        cluster.wait_for_slot(expiry_slot - 1).await;
+        let child = cluster.prepare(1, PackageBuilder::compute(1).import(parent.hash(), 0));
+        let guarantee = sign_guarantee(cluster, child.report.clone());
+        // The child's shards arrive after the parent has expired.
+        cluster.wait_for_slot(expiry_slot).await;
+        scatter_and_audit(cluster, &child).await.unwrap();
+        cluster.wait_slots(10).await;
+        let audit = cluster.create_client().audit(&guarantee, Arc::new(BuiltinRefiner)).await;
+        assert_eq!(audit.unwrap().unverified_dependencies, []);
+    });
+}

@@ -398,3 +398,33 @@ fn upgrade_after_a_rollback_does_not_delay_deletion() {
         assert!((0..6).all(|host| !cluster.has_shards(host, &packages)));
     });
 }
+
+#[test]
+fn refills_in_the_first_retention_period_do_not_delay_deletion() {
+    run_with(build_long_config(10_000), async |cluster| {
+        let packages = [certify_small(cluster, 0).await];
+        cluster.wait_slots(LONG_RETENTION_SLOTS / 2).await;
+        for host in 0..4 {
+            cluster.wipe_disk(host);
+            cluster.restart([host]).await;
+            assert!(cluster.wait_until(20, |cluster| is_complete(cluster, host)).await);
+        }
+        let expiry_slot = cluster.parameters().get_expiry_slot(packages[0].signed.anchor_slot);
+        cluster.wait_for_slot(expiry_slot + 10).await;
+        assert!((0..6).all(|host| !cluster.has_shards(host, &packages)));
+    });
+}
+
+#[test]
+fn lost_running_time_is_no_upgrade_while_a_third_is_down() {
+    run_with(build_long_config(10_000), async |cluster| {
+        let packages = certify_and_jump(cluster, JUMP_SLOTS).await;
+        cluster.kill(cluster.list_hosts());
+        for host in &cluster.hosts[..2] {
+            host.disk.remove(Path::new(RUNNING_TIME_PATH)).unwrap();
+        }
+        cluster.restart(0..4).await;
+        cluster.wait_slots(20).await;
+        assert!((0..4).all(|host| cluster.has_shards(host, &packages)));
+    });
+}
