@@ -94,6 +94,11 @@ impl RetentionClock {
         self.get_time().filter(|_| !self.may_be_upgraded)
     }
 
+    /// Returns the time that [`Self::confirm_upgrade`] would give.
+    pub(super) fn get_upgraded_time(&self) -> Option<Duration> {
+        Some(self.marks.get(1)?.extrapolate_time(self.running_time))
+    }
+
     /// Notes that peers have no running time either, as after an upgrade of all validators at once.
     /// The earlier release has already deleted by the confirmed time.
     pub(super) fn confirm_upgrade(&mut self) {

@@ -54,7 +54,7 @@ impl Peers {
             if may_be_upgraded
                 || own_time.max(parameters.get_slot_start(0)) + max_lag < confirmed_time
             {
-                self.adopt_retention_time(own_time, confirmed_time).await;
+                self.adopt_retention_time(own_time, confirmed_time, max_lag).await;
                 retry_index = retry_index.saturating_add(1);
             } else {
                 retry_index = 0;
@@ -63,7 +63,12 @@ impl Peers {
         }
     }
 
-    async fn adopt_retention_time(&self, own_time: Duration, confirmed_time: Duration) {
+    async fn adopt_retention_time(
+        &self,
+        own_time: Duration,
+        confirmed_time: Duration,
+        max_lag: Duration,
+    ) {
         if !self.is_roster_current().await {
             return;
         }
@@ -88,9 +93,14 @@ impl Peers {
             false => parameters.confirmation_threshold(),
         };
         let mut clock = self.chain.retention_clock.lock();
+        // A much earlier time shows a jump, unless it is a lie.
+        let upgraded_time = clock.get_upgraded_time().unwrap_or(confirmed_time);
+        let is_agreeing =
+            |time: &&Option<Duration>| time.is_none_or(|time| time + max_lag >= upgraded_time);
+        let agreeing_count = times.iter().filter(is_agreeing).count() + 1;
         match times.iter().nth_back(required_count - 1) {
             Some(&Some(time)) => clock.advance_time(time.min(confirmed_time)),
-            _ if times.len() + 1 >= parameters.two_thirds() => clock.confirm_upgrade(),
+            _ if agreeing_count >= parameters.two_thirds() => clock.confirm_upgrade(),
             _ => {}
         }
     }
