@@ -89,6 +89,11 @@ impl RetentionClock {
         Some(self.marks.first()?.extrapolate_time(self.running_time))
     }
 
+    /// Returns whether the time comes from the mark with which a directory without one has started.
+    pub(super) fn is_adopted(&self) -> bool {
+        self.marks.first().is_some_and(|mark| mark.running_time.is_zero())
+    }
+
     /// Returns the time that is saved, and that peers are told.
     pub(super) fn get_stated_time(&self) -> Option<Duration> {
         self.get_time().filter(|_| !self.may_be_upgraded)

@@ -87,12 +87,13 @@ impl Peers {
         let mut times =
             Fanout::new(requests, CONCURRENT_QUERY_COUNT).collect_answers(usize::MAX).await;
         times.sort_unstable();
-        // A validator without a time deletes nothing, so a third must not be able to withhold one.
-        let required_count = match has_own_time {
+        let mut clock = self.chain.retention_clock.lock();
+        // A validator without a time deletes nothing, so a third must not be able to withhold one. The
+        // peers that have supplied an offset also suffice to end it.
+        let required_count = match has_own_time && !clock.is_adopted() {
             true => parameters.two_thirds(),
             false => parameters.confirmation_threshold(),
         };
-        let mut clock = self.chain.retention_clock.lock();
         // A much earlier time shows a jump, unless it is a lie.
         let upgraded_time = clock.get_upgraded_time().unwrap_or(confirmed_time);
         let is_agreeing =

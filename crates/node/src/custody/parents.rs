@@ -81,19 +81,25 @@ struct Check {
 }
 
 impl Catalog {
-    /// Adds the parents of the reports in `anchors` to `parents`, unless they are matched.
+    /// Adds the parents of the reports in `anchors` to `parents`, unless they are matched. The roots of
+    /// those may have been saved for an older child, so they are saved again under `saved_anchor_slot`.
     fn find_unmatched_parents(
         &self,
         anchors: Range<Slot>,
         parents: &NamedParents,
+        saved_anchor_slot: Slot,
     ) -> Result<(), RequestError> {
         for entry in self.store.list(anchors, None, None, usize::MAX)? {
             let Some(record) = self.store.find_at((entry.anchor_slot, entry.report_hash))? else {
                 continue;
             };
             for hash in list_parents(&decode_guarantee(&record)?) {
-                if self.store.expired_roots().find_matched_roots(hash.0)?.is_empty() {
+                let expired_roots = self.store.expired_roots();
+                let roots = Vec::from_iter(expired_roots.find_matched_roots(hash.0)?);
+                if roots.is_empty() {
                     parents.add_parent(hash, entry.anchor_slot);
+                } else {
+                    expired_roots.add_matched_roots(hash.0, &roots, saved_anchor_slot);
                 }
             }
         }
@@ -164,8 +170,13 @@ impl Synchronizer {
                 let start = unsearched.end.saturating_sub(step_slots);
                 let (anchors, custody) =
                     (start..mem::replace(&mut unsearched.end, start), self.custody.clone());
+                let saved_anchor_slot = self.get_oldest_anchor().saturating_add(1);
                 let search = move || {
-                    custody.catalog.find_unmatched_parents(anchors, &custody.ingest.parents)
+                    custody.catalog.find_unmatched_parents(
+                        anchors,
+                        &custody.ingest.parents,
+                        saved_anchor_slot,
+                    )
                 };
                 if let Err(error) = run_blocking(Pool::Background, search).await {
                     tracing::debug!(%error, "cannot search for unmatched parents");

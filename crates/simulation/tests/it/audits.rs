@@ -297,3 +297,24 @@ fn import_at_the_end_of_the_parents_retention_is_verified() {
         assert_eq!(audit.unwrap().unverified_dependencies, []);
     });
 }
+
+#[test]
+fn restart_before_the_check_for_a_second_child_keeps_the_parents_root() {
+    let mut config = ClusterConfig::new(1, 9);
+    config.parameters.retention_slots = 80;
+    run_with(config, async |cluster| {
+        cluster.wait_slots(100).await;
+        let (parent, mut receipts) = (certify_small(cluster, 0).await, Vec::new());
+        for age_slots in [2, 80] {
+            cluster.wait_for_slot(parent.signed.anchor_slot + age_slots).await;
+            let child = cluster.prepare(1, PackageBuilder::compute(1).import(parent.hash(), 0));
+            receipts.push(certify(cluster, &child).await);
+        }
+        cluster.kill(cluster.list_hosts());
+        cluster.restart(cluster.list_hosts()).await;
+        cluster.wait_slots(70).await;
+        let (client, guarantee) = (cluster.create_client(), receipts[1].guarantee());
+        let audit = client.audit(guarantee, Arc::new(BuiltinRefiner)).await;
+        assert_eq!(audit.unwrap().unverified_dependencies, []);
+    });
+}

@@ -428,3 +428,30 @@ fn lost_running_time_is_no_upgrade_while_a_third_is_down() {
         assert!((0..4).all(|host| cluster.has_shards(host, &packages)));
     });
 }
+
+fn check_deletion_after_jump_and_refills(refilled_count: HostIndex) {
+    run_with(build_long_config(10_000), async |cluster| {
+        certify_and_jump(cluster, JUMP_SLOTS).await;
+        let packages = [certify_small(cluster, 0).await];
+        cluster.wait_slots(LONG_RETENTION_SLOTS / 2).await;
+        for host in 0..refilled_count {
+            cluster.wipe_disk(host);
+            cluster.restart([host]).await;
+            assert!(cluster.wait_until(20, |cluster| is_complete(cluster, host)).await);
+        }
+        let expiry_slot = cluster.parameters().get_expiry_slot(packages[0].signed.anchor_slot);
+        cluster.wait_for_slot(expiry_slot + 20).await;
+        assert!((0..6).all(|host| !cluster.has_shards(host, &packages)), "deletion is late");
+    });
+}
+
+#[test]
+fn refills_after_a_jump_do_not_delay_deletion() {
+    check_deletion_after_jump_and_refills(3);
+}
+
+#[test]
+#[should_panic(expected = "deletion is late")]
+fn refills_of_two_thirds_after_a_jump_do_not_delay_deletion() {
+    check_deletion_after_jump_and_refills(4);
+}

@@ -192,9 +192,12 @@ pub fn encode_key(package: &TestPackage) -> Bytes {
 
 /// Returns the number of tasks at the first rotation after every job has ended.
 pub async fn count_idle_tasks(cluster: &Cluster) -> usize {
+    let count_tasks = || tokio::runtime::Handle::current().metrics().num_alive_tasks();
     cluster.wait_slots(24).await;
+    // A periodic request may be in flight at one instant. A leaked task is in both counts.
+    let earlier_count = count_tasks();
     cluster.wait_for_rotation().await;
-    tokio::runtime::Handle::current().metrics().num_alive_tasks()
+    count_tasks().min(earlier_count)
 }
 
 /// Starts `hosts`, whose empty disks seal slots only with a quorum. Host `silent_host` completes that
