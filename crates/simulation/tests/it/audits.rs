@@ -318,3 +318,24 @@ fn restart_before_the_check_for_a_second_child_keeps_the_parents_root() {
         assert_eq!(audit.unwrap().unverified_dependencies, []);
     });
 }
+
+#[test]
+#[should_panic(expected = "some parents are unverified")]
+fn expired_parents_beyond_the_matching_rate_are_verified() {
+    let mut config = ClusterConfig::new(1, 9);
+    config.parameters.retention_slots = 40;
+    config.settings.repair_requests_per_slot = 1.try_into().ok();
+    run_with(config, async |cluster| {
+        let parents = certify_series(cluster, 4).await;
+        cluster.wait_slots(35).await;
+        let import_parent =
+            |work: PackageBuilder, parent: &Arc<TestPackage>| work.import(parent.hash(), 0);
+        let child =
+            cluster.prepare(1, parents.iter().fold(PackageBuilder::compute(1), import_parent));
+        let receipt = certify(cluster, &child).await;
+        cluster.wait_slots(30).await;
+        let audit =
+            cluster.create_client().audit(receipt.guarantee(), Arc::new(BuiltinRefiner)).await;
+        assert_eq!(audit.unwrap().unverified_dependencies, [], "some parents are unverified");
+    });
+}
