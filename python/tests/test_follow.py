@@ -14,6 +14,7 @@ from harness import Deployment, assert_idle_until, run_cli, start_cli, start_dev
 
 from coreguard import Client, Cursor, ExpiredCursorError, Import, InvalidDataError, UnavailableError
 from coreguard.codec import encode_int, encode_list
+from coreguard.expired_roots import has_deleted_exporter
 from coreguard.listing import HolderCount, Listing, _request_held, _request_page
 from coreguard.lookup import request_lookups
 from coreguard.order import sort_by_imports
@@ -404,6 +405,9 @@ async def test_importer_follows_its_exporter_if_it_restores_the_state_of_a_delet
 ):
     with start_devnet(validators=6, slot_ms=250, rotation_slots=6, retention_slots=120) as devnet:
         async with Client(devnet.network) as client:
+            # This exporter expires before the import of its root.
+            first = (await client.submit_package(devnet.build_package(0, b"state Y"))).report
+            await devnet.wait_for_slot(first.anchor_slot + 45)
             origin = (await client.submit_package(devnet.build_package(0, b"state X"))).report
             report, slot, guarantees = origin, origin.anchor_slot + 80, []
             await devnet.wait_for_slot(slot)
@@ -411,11 +415,10 @@ async def test_importer_follows_its_exporter_if_it_restores_the_state_of_a_delet
                 package = devnet.build_package(0, data, imports=[(report.segments_root, 0)])
                 guarantees.append((await client.submit_package(package)).guarantee)
                 report = guarantees[-1].report
-            parameters = devnet.network.parameters
-            await devnet.wait_for_slot(parameters.get_retention_end_slot(origin.anchor_slot))
-            # A survey finds the origin until its whole section is deleted.
-            with patch("coreguard.order._is_exported_earlier", AsyncMock(return_value=False)):
-                assert await sort_by_imports(client._peers, guarantees[::-1]) == guarantees
+            async with asyncio.timeout(60):
+                while not await has_deleted_exporter(client._peers, origin.segments_root, 0):
+                    await asyncio.sleep(0.25)
+            assert await sort_by_imports(client._peers, guarantees[::-1]) == guarantees
 
 
 async def test_unconfirmed_report_of_another_core_leaves_the_cursor(devnet, client, receipt):

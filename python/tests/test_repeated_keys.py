@@ -11,12 +11,13 @@ from unittest.mock import patch
 import pytest
 from harness import Deployment, run_cli, write_desired_state
 
-from coreguard import SEGMENT_SIZE, Client, Cursor, Guarantee, Report, UnavailableError
+from coreguard import SEGMENT_SIZE, Client, Cursor, Guarantee, Import, Report, UnavailableError
 from coreguard.codec import decode_exact, encode_compact, encode_int, encode_list
 from coreguard.crypto import compute_hash
 from coreguard.failover import wait_for_signable_slot
 from coreguard.merkle import _get_siblings, get_segment_shard_count
 from coreguard.network import Parameters
+from coreguard.refutation import check_reproduced
 from coreguard.survey import Survey
 from coreguard.transport import Connection, get_alpn
 
@@ -97,7 +98,8 @@ def sign_false_report(
         encode_int(nonce, 32) + encode_int(report.export_count, 2),
         report.anchor + encode_int(anchor_slot, 4),
         bytes(64) + bytes([lookup_byte]) * 32 + bytes(4 + 32) + encode_list([]),
-        encode_compact(report.core) + report.authorizer_hash + bytes(3) + encode_list([digest]),
+        encode_compact(report.core) + report.authorizer_hash + bytes(2),
+        encode_list(key + root for key, root in report.mappings) + encode_list([digest]),
     ]
     report = decode_exact(b"".join(fields), Report.read)
     signatures = tuple(
@@ -259,7 +261,7 @@ async def test_matching_report_disputes_only_with_over_a_third_of_holders(devnet
     assert (await client.find_guarantee(report.package_hash)).report == report
     # As for a PVM program, whose result Python cannot refute.
     with (
-        patch("coreguard.search.is_proven_false", return_value=False),
+        patch("coreguard.search.check_reproduced", return_value=None),
         pytest.raises(UnavailableError, match="core 0 signed two reports"),
     ):
         await client.find_guarantee(report.package_hash)
@@ -307,3 +309,23 @@ async def test_rpc_status_subscription_reports_a_lasting_dispute(devnet, report)
             writer.write(b"\x81\xfe" + len(request).to_bytes(2) + bytes(4) + request.encode())
             await reader.readuntil(b'"error":')
             assert b"signed different reports" in await reader.readuntil(b"}")
+
+
+@pytest.mark.parametrize("fault", ["false_mapping", "withheld_bundle"])
+async def test_report_with_proven_mappings_wins_over_an_unrefuted_one(
+    devnet, client, report, fault
+):
+    package = devnet.build_package(CORE, b"child", imports=[Import(report.package_hash, 0, True)])
+    child = (await client.submit_package(package)).report
+    forged = sign_false_report(devnet, child, mappings=((report.package_hash, bytes(32)),))
+    await push_shards(devnet, [forged])
+
+    async def check_report(peers, report):
+        if report != forged.report:
+            return await check_reproduced(peers, report)
+        if fault == "withheld_bundle":
+            raise UnavailableError("too few shards")
+        return True
+
+    with patch("coreguard.search.check_reproduced", check_report):
+        assert (await client.find_guarantee(package.hash)).report == child

@@ -1,6 +1,6 @@
 //! Audits: repeating what a package's guarantors had to check and compute.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use coreguard_protocol::{
     Package, SegmentTreeRoot, VerifiedBundle, VerifiedGuarantee, WorkPackageHash,
@@ -9,7 +9,11 @@ use coreguard_protocol::{
 use coreguard_recovery::Source;
 use coreguard_refine::{Refiner, ReportError, compute_report};
 use coreguard_runtime::{Pool, run_blocking};
-use futures::future::{BoxFuture, try_join_all};
+use futures::{
+    FutureExt,
+    future::{BoxFuture, try_join_all},
+};
+use tokio::time::sleep;
 
 use crate::{Client, Error};
 
@@ -18,6 +22,8 @@ use crate::{Client, Error};
 const MAX_PARENT_AUDIT_COUNT: usize = 8;
 /// The first lookup of a dependency may fail in an outage that ends before it is detected.
 const LOOKUP_ATTEMPT_COUNT: usize = 2;
+/// The lookup of an unknown key ends sooner.
+const EXPIRY_CHECK_INTERVAL: Duration = Duration::from_secs(3);
 
 /// The result of an audit that found no fault.
 #[derive(Clone, Debug)]
@@ -120,13 +126,36 @@ impl Client {
         // A lookup fails as a whole if one of its packages is unreadable, so each hash has its own.
         let is_root = |key: &GuaranteeKey| matches!(key, GuaranteeKey::SegmentsRoot(_));
         let batches = keys.chunk_by(|left, right| is_root(left) && is_root(right));
-        let lookups = Vec::from_iter(batches.map(|batch| self.look_up_dependencies(batch)));
+        let lookups =
+            Vec::from_iter(batches.map(|batch| Box::pin(self.look_up_unless_expired(batch))));
         let mut found = try_join_all(lookups).await?.concat();
         // Any group can sign a report for a slot that has expired.
         for guarantees in &mut found {
             guarantees.retain(|guarantee| !self.is_expired(guarantee));
         }
         Ok(keys.into_iter().zip(found).collect())
+    }
+
+    /// As [`Self::look_up_dependencies`], but finds nothing once all `keys` have a confirmed expired
+    /// root. A signer can prolong the lookup of a package whose shards are deleted until its timeout.
+    async fn look_up_unless_expired(
+        &self,
+        keys: &[GuaranteeKey],
+    ) -> Result<Vec<Vec<VerifiedGuarantee>>, Error> {
+        let wait_until_expired = async {
+            loop {
+                sleep(EXPIRY_CHECK_INTERVAL).await;
+                let roots = self.fetch_expired_roots(keys).await;
+                if roots.is_ok_and(|roots| keys.iter().all(|key| roots.contains_key(key))) {
+                    break;
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            result = self.look_up_dependencies(keys).boxed() => result,
+            () = wait_until_expired => Ok(vec![Vec::new(); keys.len()]),
+        }
     }
 
     /// As [`Self::look_up_keys`], but finds nothing if only these keys fail, which can last as long

@@ -191,6 +191,7 @@ impl Server {
             SurveyKey: Anyone => reads.serve_survey,
             FindExpiredRoots: Anyone => reads.serve_expired_roots,
             CheckRepeatedHashes: Anyone => reads.serve_repetition_check,
+            FindDeletedExporter: Anyone => reads.serve_deleted_exporter,
             ListGuarantees: Anyone => reads.serve_list,
             GetSeal: Anyone => reads.serve_seal,
             GetSlotLists: Anyone => reads.serve_slot_lists,

@@ -65,6 +65,7 @@ define_methods! {
         => Encoded<Vec<Vec<SegmentTreeRoot>>, MAX_EXPIRED_ROOTS_LEN>;
     CheckRepeatedHashes = CHECK_REPEATED_HASHES:
         Sequence<(Slot, WorkPackageHash), MAX_POSITIONS_LEN> => Encoded<Vec<bool>, MAX_POSITIONS_LEN>;
+    FindDeletedExporter = FIND_DELETED_EXPORTER: Small<SegmentTreeRoot> => Small<Option<Slot>>;
     ListGuarantees = LIST_GUARANTEES:
         Small<ListRequest> => Encoded<ListResponse, MAX_LIST_RESPONSE_LEN>;
     GetSeal = GET_SEAL: Encoded<SealRequest, MAX_SEAL_REQUEST_LEN> => Encoded<Seal, MAX_SEAL_LEN>;

@@ -13,7 +13,7 @@ from .errors import InvalidDataError, UnavailableError
 from .listing import fetch_sealed_guarantees, list_packages
 from .peers import Peers
 from .receipt import Guarantee
-from .refutation import is_proven_false
+from .refutation import check_reproduced
 from .report import Position, Report
 from .search import fetch_header
 
@@ -65,7 +65,7 @@ class ReturnedPackages:
             if counts[report.package_hash] > 1:
                 _logger.warning("package 0x%s is disputed", report.package_hash.hex())
                 self._disputed.add(report.position)
-                if await is_proven_false(self._peers, report):
+                if await check_reproduced(self._peers, report) is False:
                     continue
             accepted.append(guarantee)
         return accepted

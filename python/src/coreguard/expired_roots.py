@@ -1,8 +1,7 @@
-"""Confirms the segments root of a package whose retention has ended (CE 253)."""
+"""Confirms the segments root of a package whose retention has ended (CE 218 and 253)."""
 
 from collections import Counter
 from contextlib import aclosing
-from functools import partial
 
 from .codec import Reader, decode_exact, encode_list
 from .errors import Reason, RefusedError, UnavailableError
@@ -19,7 +18,13 @@ async def fetch_expired_root(peers: Peers, package_hash: bytes) -> bytes:
 
     They include an honest holder of every certified report, so no other root was certified.
     """
-    request_roots = partial(_request_roots, KeyKind.PACKAGE_HASH, package_hash)
+
+    async def request_roots(connection: Connection, _: Validator) -> tuple[bytes, ...]:
+        request = encode_list([bytes([KeyKind.PACKAGE_HASH]) + package_hash])
+        [reply] = await connection.send_request(253, [request], 1, _MAX_REPLY_SIZE)
+        lists = decode_exact(reply, lambda reader: reader.read_list(Reader.read_hashes))
+        return lists[0] if lists else ()
+
     counts, required_count = Counter[bytes](), peers.network.parameters.quorum - 1
     validators = await fetch_confirmed_validators(peers)
     async with aclosing(peers.poll_pooled(validators, request_roots, required_count)) as replies:
@@ -31,15 +36,26 @@ async def fetch_expired_root(peers: Peers, package_hash: bytes) -> bytes:
     raise UnavailableError(f"too few validators confirm a root of package 0x{package_hash.hex()}")
 
 
-async def is_expired_root(peers: Peers, root: bytes) -> bool:
-    """Returns whether over a third of the validators held an expired package with `root`."""
+async def has_deleted_exporter(peers: Peers, root: bytes, first_slot: int) -> bool:
+    """Returns whether over a third have deleted a package with `root`, of `first_slot` or later."""
+
+    async def request_exporter(connection: Connection, _: Validator) -> bool:
+        try:
+            [reply] = await connection.send_request(218, [root], 1, 5)
+        except RefusedError as error:
+            # An earlier release has kept no roots.
+            if error.reason == Reason.UNSUPPORTED:
+                return False
+            raise
+        slot = decode_exact(reply, lambda reader: reader.read_option(lambda _: reader.read_int(4)))
+        return slot is not None and slot >= first_slot
+
     parameters, answer_count, holder_count = peers.network.parameters, 0, 0
-    request_roots = partial(_request_roots, KeyKind.SEGMENTS_ROOT, root)
     validators = await peers.fetch_current_validators()
-    async with aclosing(peers.poll_pooled(validators, request_roots)) as replies:
-        async for roots in replies:
+    async with aclosing(peers.poll_pooled(validators, request_exporter)) as replies:
+        async for is_holder in replies:
             answer_count += 1
-            holder_count += root in roots
+            holder_count += is_holder
             if holder_count > parameters.max_faulty_count:
                 return True
             if answer_count - holder_count >= parameters.quorum - 1:
@@ -47,18 +63,3 @@ async def is_expired_root(peers: Peers, root: bytes) -> bool:
     if answer_count < parameters.quorum - 1:
         raise UnavailableError(f"too few validators answer whether root 0x{root.hex()} has expired")
     return False
-
-
-async def _request_roots(
-    kind: KeyKind, key: bytes, connection: Connection, _: Validator
-) -> tuple[bytes, ...]:
-    request = encode_list([bytes([kind]) + key])
-    try:
-        [reply] = await connection.send_request(253, [request], 1, _MAX_REPLY_SIZE)
-    except RefusedError as error:
-        # An earlier release has kept no roots.
-        if error.reason == Reason.UNSUPPORTED:
-            return ()
-        raise
-    lists = decode_exact(reply, lambda reader: reader.read_list(Reader.read_hashes))
-    return lists[0] if lists else ()

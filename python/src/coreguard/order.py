@@ -1,11 +1,10 @@
 """The order of the packages of one anchor slot: each builder's exporters first."""
 
 from collections.abc import Collection, Sequence
-from itertools import product
 
 from .clock import fetch_confirmed_slot
 from .errors import InvalidDataError, UnavailableError
-from .expired_roots import is_expired_root
+from .expired_roots import has_deleted_exporter
 from .lookup import KeyKind
 from .peers import Peers
 from .receipt import Guarantee
@@ -45,18 +44,13 @@ async def sort_by_imports(peers: Peers, guarantees: Sequence[Guarantee]) -> list
                 index, *_ = list_exporters(index, is_root_counted=is_root_counted) or [index]
         return chain[chain.index(index) :]
 
-    async def has_other_exporters(importer: int, *, is_expired_counted: bool) -> bool:
+    async def has_other_exporters(importer: int) -> bool:
         if list_exporters(importer, is_root_counted=False):
             return False
         roots = {pending[index].segments_root for index in list_exporters(importer)}
         for root in roots - is_exported.keys():
             is_exported[root] = await _is_exported_earlier(peers, root, pending.values())
-        for root in roots:
-            if not (
-                is_exported[root] or (is_expired_counted and await is_expired_root(peers, root))
-            ):
-                return False
-        return True
+        return all(is_exported[root] for root in roots)
 
     is_exported: dict[bytes, bool] = {}
     ordered = []
@@ -64,9 +58,8 @@ async def sort_by_imports(peers: Peers, guarantees: Sequence[Guarantee]) -> list
         cycle = find_chain_end(next(iter(pending)), is_root_counted=True)
         # Equal roots can form a cycle. It is broken at an import by root, which is not certain,
         # and preferably at one of a root that an earlier package has exported too.
-        # An expired exporter comes second, since it may have expired before the import.
-        for is_counted, index in product([False, True], dict.fromkeys([*cycle, *pending])):
-            if len(cycle) == 1 or await has_other_exporters(index, is_expired_counted=is_counted):
+        for index in dict.fromkeys([*cycle, *pending]):
+            if len(cycle) == 1 or await has_other_exporters(index):
                 break
         else:
             index = find_chain_end(cycle[0], is_root_counted=False)[0]
@@ -76,17 +69,20 @@ async def sort_by_imports(peers: Peers, guarantees: Sequence[Guarantee]) -> list
 
 
 async def _is_exported_earlier(peers: Peers, root: bytes, pending: Collection[Report]) -> bool:
-    """Returns whether over a third hold another exporter of `root`, up to the slot of `pending`."""
+    """Returns whether over a third held another exporter of `root` in the slot of `pending`."""
     parameters, positions = peers.network.parameters, {each.position for each in pending}
     holders = await peers.fetch_holders(parameters.get_current_slot())
     survey = Survey(peers, holders, root, KeyKind.SEGMENTS_ROOT)
-    await survey.fetch_pages()
     slot = min(positions).anchor_slot
+    # A guarantor's clock may still be in the previous slot.
+    first_slot = parameters.get_first_retained_slot(max(slot - 1, 0))
+    await survey.fetch_pages(first_slot)
     if any(p.anchor_slot <= slot and p not in positions for p in survey.list_candidates()):
         return True
-    if len(survey.get_pending_indices(0)) > parameters.max_faulty_count:
+    if len(survey.get_pending_indices(max(first_slot - 1, 0))) > parameters.max_faulty_count:
         raise UnavailableError(f"too few validators list the exporters of root 0x{root.hex()}")
-    return False
+    # This comes second, because a root is saved before its package is deleted.
+    return await has_deleted_exporter(peers, root, first_slot)
 
 
 def _may_import(report: Report, other: Report) -> bool:

@@ -11,17 +11,20 @@ from .refine import can_refine, compute_report
 from .report import Report
 
 
-async def is_proven_false(peers: Peers, report: Report) -> bool:
-    """Python runs no PVM program, so it cannot refute the result of one."""
+async def check_reproduced(peers: Peers, report: Report) -> bool | None:
+    """Returns whether refine gives `report` under its own mappings.
+
+    Python runs no PVM program, so it returns `None` if only the result of one could be false.
+    """
     encoding = await fetch_bundle(peers, await peers.fetch_holders(report.anchor_slot), report)
     try:
         bundle = verify_bundle(peers.network, report, encoding)
     except InvalidDataError:
-        return True
+        return False
     reader = Reader(encoding)
     header = read_bundle_header(reader, peers.network, report.package_hash)
     if not can_refine(header):
-        return not report.matches_package(header)
+        return None if report.matches_package(header) else False
     package = Package(header.core, encoding[: reader.offset], b"".join(bundle.extrinsics))
     inputs = (package, header, bundle.imports, dict(report.mappings), None, None)
-    return report != await asyncio.to_thread(compute_report, peers.network.parameters, *inputs)
+    return report == await asyncio.to_thread(compute_report, peers.network.parameters, *inputs)

@@ -4,7 +4,7 @@ A quorum holds a certified report. With at most a third of the validators faulty
 therefore list it, and any two thirds include one of those. See "Repeated keys" in docs/protocol.md.
 """
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import aclosing, suppress
 from functools import partial
 
@@ -17,13 +17,21 @@ from .network import Validator
 from .package import PackageHeader, decode_bundle_header
 from .peers import Holder, Peers
 from .receipt import Guarantee
-from .refutation import is_proven_false
+from .refutation import check_reproduced
 from .report import Position, Report
 from .survey import Survey
 from .transport import Connection
 
+# Guarantors can dispute a chain of any length, and each of its packages costs a refine.
+# This covers 8 ancestors, and the lookup that refutes one false mapping.
+_MAX_ANCESTOR_COUNT = 9
+
 
 async def find_guarantee(peers: Peers, package_hash: bytes) -> Guarantee:
+    return await _search_guarantee(peers, package_hash, iter(range(_MAX_ANCESTOR_COUNT)))
+
+
+async def _search_guarantee(peers: Peers, package_hash: bytes, permits: Iterator[int]) -> Guarantee:
     """Runs a lookup, and a survey unless over a third of the indices return one sole report."""
     parameters = peers.network.parameters
     first_slot = parameters.get_first_retained_slot(parameters.get_current_slot())
@@ -65,7 +73,7 @@ async def find_guarantee(peers: Peers, package_hash: bytes) -> Guarantee:
             f"package 0x{package_hash.hex()} is unknown: its only report is false"
         )
     try:
-        return await _ReportSelector(peers, holders, package_hash).select_guarantee()
+        return await _ReportSelector(peers, holders, package_hash, permits).select_guarantee()
     except UnavailableError as error:
         if not has_reply:
             raise UnavailableError(
@@ -97,10 +105,53 @@ async def _rebuild_header(peers: Peers, holders: Iterable[Holder], report: Repor
     return decode_bundle_header(peers.network, bundle, report.package_hash)
 
 
+async def _resolve_dispute(
+    peers: Peers, guarantees: Sequence[Guarantee], permits: Iterator[int]
+) -> Guarantee:
+    """Returns the only unrefuted one, or one that is reproduced and has proven mappings."""
+    unrefuted = []
+    for guarantee in guarantees:
+        is_reproduced = None
+        with suppress(UnavailableError):
+            is_reproduced = await check_reproduced(peers, guarantee.report)
+        if is_reproduced and not guarantee.report.mappings:
+            return guarantee
+        if is_reproduced is not False:
+            unrefuted.append((guarantee, is_reproduced))
+    for guarantee, is_reproduced in unrefuted:
+        with suppress(UnavailableError):
+            if len(unrefuted) == 1 or (
+                is_reproduced and await _prove_mappings(peers, guarantee.report, permits)
+            ):
+                return guarantee
+    raise UnavailableError(f"guarantors of core {guarantees[0].report.core} signed two reports")
+
+
+async def _prove_mappings(peers: Peers, report: Report, permits: Iterator[int]) -> bool:
+    """Refines every ancestor by hash, each of which takes one of `permits`.
+
+    A sole report of one proves nothing, since the correct one may never have been certified.
+    """
+    for package_hash, root in report.mappings:
+        if next(permits, None) is None:
+            return False
+        parent = (await _search_guarantee(peers, package_hash, permits)).report
+        if not (
+            parent.segments_root == root
+            and await check_reproduced(peers, parent)
+            and await _prove_mappings(peers, parent, permits)
+        ):
+            return False
+    return True
+
+
 class _ReportSelector:
     """Compares the reports of a survey with the package itself."""
 
-    def __init__(self, peers: Peers, holders: Sequence[Holder], package_hash: bytes) -> None:
+    def __init__(
+        self, peers: Peers, holders: Sequence[Holder], package_hash: bytes, permits: Iterator[int]
+    ) -> None:
+        self._permits = permits
         self._peers = peers
         self._package_hash = package_hash
         self._survey = Survey(peers, holders, package_hash)
@@ -148,11 +199,7 @@ class _ReportSelector:
             if guarantee.report.matches_package(header):
                 matches.append(guarantee)
         if len(matches) > 1:
-            matches = [
-                each for each in matches if not await is_proven_false(self._peers, each.report)
-            ]
-            if len(matches) != 1:
-                raise UnavailableError(f"guarantors of core {header.core} signed two reports")
+            return await _resolve_dispute(self._peers, matches, self._permits)
         if not matches:
             raise UnavailableError("no report that over a third of the validators hold matches it")
         return matches[0]

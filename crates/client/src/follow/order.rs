@@ -3,11 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use coreguard_protocol::{
-    PeerDetails, Reason, Slot, VerifiedGuarantee,
+    PeerDetails, Reason, SegmentTreeRoot, Slot, VerifiedGuarantee,
     messages::{GuaranteeKey, ListPosition, SurveyRequest},
 };
 use coreguard_recovery::Error::{Expired, InvalidEncoding};
-use coreguard_request::methods::{FindExpiredRoots, SurveyKey};
+use coreguard_request::methods::{FindDeletedExporter, SurveyKey};
 use futures::{FutureExt, StreamExt, stream};
 use tokio::time::{Instant, sleep};
 
@@ -104,19 +104,14 @@ impl PendingPackages {
         let others =
             self.0.range(get_slot_positions(start.anchor_slot)).map(|(&position, _)| position);
         let others = Vec::from_iter(others.filter(|position| !cycle.contains(position)));
-        // An expired exporter comes second, since it may have expired before the import.
-        for is_expired_counted in [false, true] {
-            'importers: for &importer in cycle.iter().chain(&others) {
-                let slot = importer.anchor_slot;
-                for (key, _) in self.list_exporters(importer, true) {
-                    if matches!(key, GuaranteeKey::Package(_))
-                        || !self.is_exported_earlier(client, key, slot, is_expired_counted).await
-                    {
-                        continue 'importers;
-                    }
+        'importers: for importer in [&cycle[..], &others].concat() {
+            for (key, _) in self.list_exporters(importer, true) {
+                let GuaranteeKey::SegmentsRoot(root) = key else { continue 'importers };
+                if !self.is_exported_earlier(client, root, importer.anchor_slot).await {
+                    continue 'importers;
                 }
-                return importer;
             }
+            return importer;
         }
         self.find_chain_end(cycle[0], false)[0]
     }
@@ -154,35 +149,33 @@ impl PendingPackages {
         exporters.filter(|&(_, position)| position != importer).collect()
     }
 
-    /// Returns whether more than a third of the validators hold a package with `key` that is not
-    /// pending, up to `anchor_slot`. With `is_expired_counted`, one that they have deleted counts too.
-    /// It retries until two thirds answer.
+    /// Returns whether more than a third of the validators hold or held a package with `root` that is
+    /// not pending, and was retained in `anchor_slot`. It retries until two thirds answer.
     async fn is_exported_earlier(
         &self,
         client: &Client,
-        key: GuaranteeKey,
+        root: SegmentTreeRoot,
         anchor_slot: Slot,
-        is_expired_counted: bool,
     ) -> bool {
-        let (parameters, request) =
-            (client.parameters(), SurveyRequest { key, after: ListPosition::from_slot(0) });
+        let (parameters, key) = (client.parameters(), GuaranteeKey::SegmentsRoot(root));
+        // A guarantor's clock may still be in the previous slot.
+        let first_slot = parameters.get_oldest_retained_anchor(anchor_slot.saturating_sub(1));
+        let request = &SurveyRequest { key, after: ListPosition::from_slot(first_slot) };
         let is_earlier = |position: &ListPosition| {
             position.anchor_slot <= anchor_slot && !self.0.contains_key(position)
         };
-        let (request, keys) = (&request, &vec![key]);
         let ask = |_, peer: PeerDetails| async move {
             // The survey comes first, because a root is saved before its package is deleted.
             let page = client.call::<SurveyKey>(peer.clone(), request).await?;
-            let is_stored = page.iter().any(is_earlier);
-            if is_stored || !is_expired_counted {
-                return Ok(is_stored);
+            if page.iter().any(is_earlier) {
+                return Ok(true);
             }
-            match client.call::<FindExpiredRoots>(peer, keys).await {
+            match client.call::<FindDeletedExporter>(peer, &root).await {
                 // An earlier release has kept no roots.
                 Err(RequestError::Refused(refusal)) if refusal.reason == Reason::Unsupported => {
                     Ok(false)
                 }
-                reply => reply.map(|roots| !roots.concat().is_empty()),
+                reply => reply.map(|slot| slot >= Some(first_slot)),
             }
         };
         loop {

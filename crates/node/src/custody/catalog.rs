@@ -87,6 +87,14 @@ impl Catalog {
         keys.into_iter().zip(stored.into_iter().zip(deleted)).map(merge).collect()
     }
 
+    /// Returns the highest anchor slot of a deleted shard with segments root `root`.
+    pub fn find_deleted_exporter(
+        &self,
+        root: SegmentTreeRoot,
+    ) -> Result<Option<Slot>, RequestError> {
+        Ok(self.store.expired_roots().find_last_anchor(root.0)?)
+    }
+
     /// Returns whether each of `packages` has a shard with another anchor slot. A deleted one counts
     /// only if the package's own slot is at least `oldest_retained`, since it could be its own.
     pub fn check_repeated_hashes(

@@ -9,8 +9,8 @@ use coreguard_protocol::{
     },
 };
 use coreguard_request::methods::{
-    CheckRepeatedHashes, FindExpiredRoots, FindGuarantees, GetPackage, GetReport, ListGuarantees,
-    SurveyKey,
+    CheckRepeatedHashes, FindDeletedExporter, FindExpiredRoots, FindGuarantees, GetPackage,
+    GetReport, ListGuarantees, SurveyKey,
 };
 
 use super::{LOOKUPS_PER_JOB, Reads};
@@ -99,6 +99,17 @@ impl Reads {
             (self.chain.parameters().get_oldest_retained_anchor(slot), self.start_read(call));
         let roots = read.run_job(move |catalog| catalog.find_expired_roots(&keys, end)).await?;
         read.reply(&roots).await
+    }
+
+    /// Serves CE 218.
+    pub async fn serve_deleted_exporter(
+        &self,
+        mut call: Call<'_, FindDeletedExporter>,
+    ) -> Result<(), RequestError> {
+        let root = call.receive().await?;
+        let read = self.start_read(call);
+        let anchor_slot = read.run_job(move |catalog| catalog.find_deleted_exporter(root)).await?;
+        read.reply(&anchor_slot).await
     }
 
     /// Serves CE 219.

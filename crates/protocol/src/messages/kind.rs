@@ -140,3 +140,6 @@ pub const FIND_EXPIRED_ROOTS: u8 = 253;
 /// `-> [Anchor Slot ++ Work-Package Hash]`, `<- len++[Bool]`: whether the acceptor holds, or held until
 /// its expiry, the shard of a report with that hash and another anchor slot.
 pub const CHECK_REPEATED_HASHES: u8 = 219;
+/// `-> Segments-Root`, `<- Option<Anchor Slot>`: that of the newest report with this root whose shard
+/// the acceptor has deleted.
+pub const FIND_DELETED_EXPORTER: u8 = 218;

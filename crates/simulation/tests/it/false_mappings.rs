@@ -281,3 +281,32 @@ fn dispute_over_a_mapping_is_resolved_by_refining_the_ancestors() {
 fn dispute_over_a_mapping_is_resolved_after_a_long_chain() {
     check_lookup_beside_false_mapping(9);
 }
+
+#[test]
+fn signer_that_withholds_an_expired_parent_does_not_stall_an_audit() {
+    let mut config = ClusterConfig::new(1, 9);
+    config.parameters.retention_slots = 80;
+    run_with(config, async |cluster| {
+        let (parent, signer) = (prepare_small(cluster, 0), cluster.get_pair(0)[0]);
+        let guarantee = certify(cluster, &parent).await.guarantee().guarantee().clone();
+        cluster.wait_slots(70).await;
+        let child = cluster.prepare(1, PackageBuilder::compute(1).import(parent.hash(), 0));
+        let receipt = certify(cluster, &child).await;
+        cluster.wait_slots(40).await;
+        let reply = codec::encode(&GuaranteeLookup::Found(vec![guarantee]));
+        cluster.get_host(signer).behavior.lock().rewrite =
+            Some(Box::new(move |context, message| match context.kind {
+                kind::FIND_GUARANTEES => Some(reply.clone()),
+                kind::GET_PACKAGE => None,
+                _ => Some(message),
+            }));
+        let (client, start) = (cluster.create_client(), tokio::time::Instant::now());
+        let audit = client.audit(receipt.guarantee(), Arc::new(BuiltinRefiner)).await;
+        assert_eq!(audit.unwrap().unverified_dependencies, []);
+        assert!(
+            start.elapsed() < Duration::from_secs(5),
+            "{:?} of simulated time",
+            start.elapsed()
+        );
+    });
+}

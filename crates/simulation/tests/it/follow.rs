@@ -534,6 +534,11 @@ fn importer_follows_its_exporter_if_it_restores_the_state_of_a_deleted_package()
     config.parameters.retention_slots = 80;
     run_with(config, async |cluster| {
         let get_root = |package: &TestPackage| SegmentTreeRoot::from(package.exports.root()).into();
+        // These exporters expire before the imports of their roots.
+        for state in 1..=8 {
+            certify_state(cluster, state, None).await;
+        }
+        cluster.wait_slots(25).await;
         let (origin, mut packages) = (certify_state(cluster, 0, None).await, Vec::new());
         cluster.wait_slots(65).await;
         for state in 1..=8 {

@@ -16,7 +16,8 @@ use crate::sections::{Location, Sections};
 use crate::{Error, Hash, Key};
 
 const NAME_PREFIX: &str = "expired-roots-";
-/// A key's fingerprint and a segments root.
+/// A key's fingerprint and a segments root. If the key is that root, its first four bytes are replaced by
+/// the complement of the anchor slot, so that the newest row comes first.
 const ROW_LEN: usize = 8 + 32;
 const FOOTER_LEN: usize = 16;
 /// A merge delays the store's other maintenance, so it writes at most 1 GB.
@@ -141,21 +142,38 @@ impl ExpiredRoots {
 
     /// Returns up to two distinct roots for each of `keys`, which are package hashes or roots.
     pub fn find_roots(&self, keys: &[Key]) -> Result<Vec<BTreeSet<Hash>>, Error> {
+        let find_key = |&key: &Key| match key {
+            Key::SegmentsRoot(root) => {
+                Ok(self.find_last_anchor(root)?.map(|_| root).into_iter().collect())
+            }
+            _ => Ok(self.read_first_values(key)?.into_iter().take(2).collect()),
+        };
+        keys.iter().map(find_key).collect()
+    }
+
+    /// Returns the highest anchor slot of a deleted shard with segments root `root`.
+    pub fn find_last_anchor(&self, root: Hash) -> Result<Option<u32>, Error> {
+        let mut values = self.read_first_values(Key::SegmentsRoot(root))?.into_iter();
+        Ok(values.find(|value| value[4..] == root[4..]).map(|value| !(&value[..]).get_u32()))
+    }
+
+    /// Returns the values of the first two rows of `key` in each file.
+    fn read_first_values(&self, key: Key) -> Result<BTreeSet<Hash>, Error> {
         // Rows move from `unsaved_rows` to `files`, so they are read in that order.
         let unsaved_rows = self.unsaved_rows.lock().values().cloned().collect_vec();
         let files = self.files.lock().values().cloned().collect_vec();
-        let find_key = |&key: &Key| {
-            let [first, last] = [0, 0xff].map(|fill| self.encode_row(key, [fill; 32]));
-            let rows = files.iter().flat_map(|file| file.table.iterate(first, last));
-            let unsaved = unsaved_rows.iter().flat_map(|rows| {
-                let start = rows.partition_point(|row| *row < first);
-                rows[start..].iter().copied().take_while(|row| *row <= last)
-            });
-            rows.chain(unsaved.map(Ok))
-                .map_ok(|row| *row.last_chunk().expect("a row ends with its root"))
-                .process_results(|roots| roots.unique().take(2).collect())
-        };
-        keys.iter().map(find_key).collect()
+        let [first, last] = [0, 0xff].map(|fill| self.encode_row(key, [fill; 32]));
+        let rows = files.iter().flat_map(|file| {
+            let rows = file.table.iterate(first, last);
+            rows.dedup_by(|a, b| matches!((a, b), (Ok(a), Ok(b)) if a == b)).take(2)
+        });
+        let unsaved = unsaved_rows.iter().flat_map(|rows| {
+            let start = rows.partition_point(|row| *row < first);
+            rows[start..].iter().copied().take_while(|row| *row <= last).take(2)
+        });
+        rows.chain(unsaved.map(Ok))
+            .map_ok(|row| *row.last_chunk().expect("a row ends with its value"))
+            .collect()
     }
 
     /// Returns the sorted rows of the shards in `section` that are anchored up to `max_anchor_slot`.
@@ -166,8 +184,10 @@ impl ExpiredRoots {
             let (package_hash, root) = (record.entry.package_hash, record.entry.segments_root);
             // A relocated section also has retained records.
             if record.shard_index().is_some() && record.entry.anchor_slot <= max_anchor_slot {
-                let keys = [Key::Package(package_hash), Key::SegmentsRoot(root)];
-                rows.extend(keys.map(|key| self.encode_row(key, root)));
+                let mut dated_root = root;
+                dated_root[..4].copy_from_slice(&(!record.entry.anchor_slot).to_be_bytes());
+                rows.insert(self.encode_row(Key::Package(package_hash), root));
+                rows.insert(self.encode_row(Key::SegmentsRoot(root), dated_root));
             }
             Ok(())
         })?;

@@ -75,6 +75,7 @@ impl Target {
             kind::GET_SLOT_LISTS => (vec![core], vec![position.anchor_slot]).encode(),
             kind::CHECK_SHARDS | kind::CHECK_CERTIFIED => position.encode(),
             kind::CHECK_REPEATED_HASHES => (position.anchor_slot, package.hash()).encode(),
+            kind::FIND_DELETED_EXPORTER => [0_u8; 32].encode(),
             kind::CONFIRM_HOLDINGS => (position, position, vec![core], [0_u8; 32]).encode(),
             kind::CONFIRM_HANDOVER => (0_u16, vec![position]).encode(),
             kind::FINISH_HANDOVER => ([0_u8; 32], 0_u32).encode(),
