@@ -463,20 +463,22 @@ async def test_sigterm_on_a_full_pipe_leaves_no_partial_line_of_the_cli(devnet, 
         assert process.stdout.read()[-2:] == "}\n"
 
 
-@pytest.mark.parametrize("fault", ["expiring_pages", "slow_lookup"])
+@pytest.mark.parametrize("fault", ["expiring_pages", "slow_lookup", "slow_expiring_page"])
 async def test_lister_of_invented_reports_does_not_prolong_a_listing(
     devnet, client, receipt, monkeypatch, fault
 ):
     peers, position, liar = client._peers, receipt.report.position, devnet.get_validator(0)
+    page_length, slow_lookups = 4096 - (fault == "slow_expiring_page"), []
 
     async def request_page(connection, core, slots, after, **options):
         if connection._validator != liar:
             return await _request_page(connection, core, slots, after, **options)
         start = int.from_bytes(after.report_hash) + 1 if after else 1
-        return [Position(slots.start, (start + index).to_bytes(32)) for index in range(4096)]
+        return [Position(slots.start, (start + index).to_bytes(32)) for index in range(page_length)]
 
     async def look_up_reports(peers, connection, kind, keys):
-        if connection._validator == liar and fault == "slow_lookup":
+        if connection._validator == liar and "slow" in fault:
+            slow_lookups.append(keys)
             while True:
                 await asyncio.sleep(0.1)
                 for callback in get_progress_callbacks():
@@ -485,7 +487,7 @@ async def test_lister_of_invented_reports_does_not_prolong_a_listing(
 
     monkeypatch.setattr("coreguard.listing._request_page", request_page)
     monkeypatch.setattr("coreguard.listing.request_lookups", look_up_reports)
-    if fault == "expiring_pages":
+    if "expiring" in fault:
         monkeypatch.setattr("coreguard.listing.MAX_CLOCK_SKEW_MS", 1 << 60)
     listing = Listing(peers, [1], is_complete=False)
     slots = range(position.anchor_slot, position.anchor_slot + 1)
@@ -493,3 +495,4 @@ async def test_lister_of_invented_reports_does_not_prolong_a_listing(
         listed = [each async for batch, _ in listing.fetch_batches(slots, 0) for each in batch]
     assert position in listed
     assert listing._excluded_validators <= {liar}
+    assert len(slow_lookups) <= 1

@@ -1,6 +1,9 @@
 //! Decides between several reports of one package, which only refine can tell apart.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    sync::Arc,
+};
 
 use coreguard_network::TrafficClass;
 use coreguard_protocol::{
@@ -18,6 +21,8 @@ use crate::{
 /// Guarantors can dispute a chain of any length, and each of its packages costs a refine.
 const MAX_ANCESTOR_COUNT: usize = 8;
 const MAX_VERDICT_COUNT: usize = 1_024;
+const FETCH_OPTIONS: FetchOptions =
+    FetchOptions { source: Source::Any, class: TrafficClass::Reads, timeout: CONFLICT_TIMEOUT };
 
 /// Whether refine reproduced each of the latest disputed reports. Its lock admits one fetch and refine
 /// at a time, since no quota covers that work.
@@ -34,27 +39,51 @@ impl Recovery {
         refiner: &'a Arc<dyn Refiner>,
     ) -> BoxFuture<'a, Option<VerifiedGuarantee>> {
         let select = async move {
-            let (mut unrefuted, mut remaining_count) = (Vec::new(), MAX_ANCESTOR_COUNT);
-            for guarantee in guarantees {
-                match self.check_reproduced(guarantee, guarantees, refiner).await {
-                    Some(true) if guarantee.report().sr_lookup.is_empty() => {
-                        return Some(guarantee);
-                    }
-                    Some(false) => {}
-                    verdict => unrefuted.push((guarantee, verdict)),
-                }
+            let mut unrefuted = Vec::new();
+            let has_equal_mappings = guarantees
+                .windows(2)
+                .all(|pair| pair[0].report().sr_lookup == pair[1].report().sr_lookup);
+            let mut candidates = Vec::from_iter(guarantees);
+            if !has_equal_mappings {
+                self.sort_by_mappings(&mut candidates).boxed().await;
             }
-            for &(guarantee, verdict) in &unrefuted {
+            let mut remaining_count = MAX_ANCESTOR_COUNT;
+            for guarantee in candidates {
+                let verdict = self.check_reproduced(guarantee, guarantees, refiner).await;
                 if verdict == Some(true)
-                    && (unrefuted.len() == 1
+                    && (has_equal_mappings
                         || self.prove_mappings(guarantee, refiner, &mut remaining_count).await)
                 {
                     return Some(guarantee);
                 }
+                unrefuted.extend((verdict != Some(false)).then_some((guarantee, verdict)));
             }
-            None
+            if let [(guarantee, Some(true))] = unrefuted[..] { Some(guarantee) } else { None }
         };
         async move { timeout(4 * CONFLICT_TIMEOUT, select).await.ok()?.cloned() }.boxed()
+    }
+
+    /// Puts those `candidates` first whose mappings agree with the package and its parents' reports.
+    /// Each of the others may cost a failed fetch.
+    async fn sort_by_mappings(&self, candidates: &mut [&VerifiedGuarantee]) {
+        let fetch = |guarantee| {
+            async move { self.fetch_package_header(&guarantee, FETCH_OPTIONS).await }.boxed()
+        };
+        let guarantees = Vec::from_iter(candidates.iter().copied().cloned());
+        let Ok(package) = race_candidates(guarantees, fetch).await else { return };
+        let mut keys = BTreeSet::from_iter(
+            package.contents().import_specs().map(|import| GuaranteeKey::from(import.root)),
+        );
+        keys.retain(|key| matches!(key, GuaranteeKey::Package(_)));
+        let keys = Vec::from_iter(keys);
+        let parents =
+            self.find_guarantees(&keys, TrafficClass::Reads).await.unwrap_or_default().concat();
+        let known =
+            Vec::from_iter(parents.iter().map(|each| (each.package_hash(), each.segments_root())));
+        candidates.sort_by_key(|candidate| {
+            let mappings = &candidate.report().sr_lookup;
+            mappings.len() != keys.len() || !mappings.iter().all(|mapping| known.contains(mapping))
+        });
     }
 
     /// Returns whether the schedule lists the builder and the programs of `package`. A guarantee's slot
@@ -139,12 +168,7 @@ impl Recovery {
         &self,
         guarantee: VerifiedGuarantee,
     ) -> Result<VerifiedBundle, Error> {
-        let options = FetchOptions {
-            source: Source::Any,
-            class: TrafficClass::Reads,
-            timeout: CONFLICT_TIMEOUT,
-        };
-        let encoded = self.fetch_bundle(&guarantee, options).await?;
+        let encoded = self.fetch_bundle(&guarantee, FETCH_OPTIONS).await?;
         let package_hash = guarantee.package_hash();
         let verify = move || {
             let package = Package::decode_from_bundle(&encoded).ok();

@@ -396,10 +396,14 @@ class Listing:
         last: Position | None,
     ) -> None:
         positions = [each for each in page if each not in guarantees and self._is_selected(each)]
-        parameters = self._parameters
+        parameters, missing_count = self._parameters, 0
         for start in range(0, len(positions), _HEDGED_LOOKUP_LENGTH):
             batch = positions[start : start + _HEDGED_LOOKUP_LENGTH]
             found = await _fetch_listed(self._peers, lister, batch)
+            # A liar can delay each batch until the hedge.
+            missing_count += len(set(batch) - found.keys())
+            if missing_count >= _HEDGED_LOOKUP_LENGTH:
+                raise InvalidDataError(f"{missing_count} listed reports have no guarantee")
             # An older report may have expired by the lister's clock since it was listed. The next
             # page starts after `last`, so that must exist, or invented pages would never end.
             skew_slots = MAX_CLOCK_SKEW_MS // parameters.slot_ms + 1

@@ -2,7 +2,7 @@
 
 #![allow(clippy::unwrap_used, reason = "a panic fails the test")]
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use coreguard_client::{Cursor, PackageBuilder, PackageFilter, SubmitOptions};
 use coreguard_coding::{EncodedPackage, Exports};
@@ -308,5 +308,32 @@ fn signer_that_withholds_an_expired_parent_does_not_stall_an_audit() {
             "{:?} of simulated time",
             start.elapsed()
         );
+    });
+}
+
+#[test]
+fn reports_with_false_mappings_are_not_fetched_before_the_correct_one() {
+    run(async |cluster| {
+        let parent = certify_small(cluster, 1).await;
+        let child = cluster.prepare(0, PackageBuilder::compute(1).import(parent.hash(), 0));
+        certify(cluster, &child).await;
+        let peer = FaultyPeer::start(cluster, cluster.get_pair(0)[0]);
+        for _ in 0..8 {
+            let false_exports = prepare_small(cluster, 1).exports.clone();
+            certify_false_import(cluster, &peer, &child, parent.hash(), &false_exports).await;
+        }
+        // Only the bundles of the correct reports can be read.
+        let roots = [&parent, &child].map(|each| Some(each.report.package_spec.erasure_root.0));
+        for host in cluster.list_hosts() {
+            cluster.get_host(host).behavior.lock().rewrite =
+                Some(Box::new(move |context, message| {
+                    let is_bundle =
+                        [kind::GET_BUNDLE, kind::GET_BUNDLE_SHARD].contains(&context.kind);
+                    (!is_bundle || roots.contains(&context.subject)).then_some(message)
+                }));
+        }
+        let found =
+            cluster.create_client().find_guarantee(GuaranteeKey::Package(child.hash())).await;
+        assert_eq!(*found.unwrap().report(), child.report);
     });
 }
