@@ -9,3 +9,5 @@ An independent tester of the followers found it, with `followers/follow_order_af
 **Test.** `importer_follows_its_exporter_if_it_restores_the_state_of_a_deleted_package`, in the simulation and in Python.
 
 **Cost and limits.** Further polls in such a slot. Earlier releases kept no roots of what they deleted.
+
+That fix was incomplete, and `bug-follow-order-with-two-expired-states.md` has its replacement.

@@ -409,7 +409,8 @@ async def test_importer_follows_its_exporter_if_it_restores_the_state_of_a_delet
             first = (await client.submit_package(devnet.build_package(0, b"state Y"))).report
             await devnet.wait_for_slot(first.anchor_slot + 45)
             origin = (await client.submit_package(devnet.build_package(0, b"state X"))).report
-            report, slot, guarantees = origin, origin.anchor_slot + 80, []
+            report, guarantees = origin, []
+            slot = devnet.network.parameters.get_retention_end_slot(first.anchor_slot) + 2
             await devnet.wait_for_slot(slot)
             for data in (b"state Y", b"state X"):
                 package = devnet.build_package(0, data, imports=[(report.segments_root, 0)])
@@ -495,4 +496,5 @@ async def test_lister_of_invented_reports_does_not_prolong_a_listing(
         listed = [each async for batch, _ in listing.fetch_batches(slots, 0) for each in batch]
     assert position in listed
     assert listing._excluded_validators <= {liar}
-    assert len(slow_lookups) <= 1
+    # One batch asks the lister, and again in the poll of two thirds.
+    assert len(slow_lookups) <= 2
