@@ -2,7 +2,10 @@
 
 use std::{path::Path, sync::Arc, time::Duration};
 
-use coreguard_protocol::{Slot, messages::SealScope};
+use coreguard_protocol::{
+    Slot,
+    messages::{SealScope, kind},
+};
 use coreguard_simulation::{Cluster, ClusterConfig, HostIndex, TestPackage};
 use coreguard_store::{FileSystem, MemoryFileSystem};
 use rand::{Rng, seq::IndexedRandom};
@@ -162,4 +165,43 @@ fn start_fails_while_read_errors_hide_both_copies_of_the_closure() {
         let error = cluster.start_node(0).await.unwrap_err().to_string();
         assert!(error.contains("/data/state/closed-slots"), "{error}");
     });
+}
+
+/// Upgrades a successor from 6912f48, whose saved cursor is `lag_slots` behind the takeover, among
+/// peers of that release.
+fn check_successor_of_release_without_seals(lag_slots: Slot) {
+    run_with(ClusterConfig { epoch_count: 5, ..ClusterConfig::new(1, 6) }, async |cluster| {
+        let package = certify_small(cluster, 0).await;
+        let takeover_slot = cluster.parameters().get_epoch_start(5);
+        let successor = cluster.replace_validator(0, 100);
+        cluster.publish_schedule().await;
+        cluster.restart([successor]).await;
+        cluster.wait_for_slot(takeover_slot + 40).await;
+        cluster.kill([0]);
+        (1..6).for_each(|host| cluster.stall_replies(host, &[kind::GET_SEAL]));
+        let disk = cluster.get_host(successor).disk.snapshot();
+        for name in ["checkpoint", "closed-slots", "inherited-exclusions"] {
+            disk.remove(&Path::new("/data/state").join(name)).expect("a state file");
+        }
+        cluster.replace_disk(successor, disk);
+        let settled_end = (takeover_slot - lag_slots).to_le_bytes();
+        let result = cluster.open_store(successor).files().write_state("settled-end", &settled_end);
+        result.expect("a writable disk");
+        cluster.restart([successor]).await;
+        cluster.wait_slots(20).await;
+        let (client, request) = (cluster.create_client(), package.report.hash().0);
+        let reply = exchange(client.endpoint(), successor, kind::GET_ASSURANCE, &[&request]).await;
+        assert!(reply.is_ok(), "the successor refuses its assurance");
+    });
+}
+
+#[test]
+fn successor_of_a_release_without_seals_assures_its_shards_after_its_upgrade() {
+    check_successor_of_release_without_seals(0);
+}
+
+#[test]
+#[should_panic(expected = "the successor refuses its assurance")]
+fn successor_that_is_upgraded_just_after_its_takeover_assures_its_shards() {
+    check_successor_of_release_without_seals(1);
 }

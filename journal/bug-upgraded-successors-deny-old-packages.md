@@ -1,0 +1,11 @@
+# In an upgrade from 6912f48, successors denied all earlier packages
+
+An independent tester of upgrades found it, with `upgrade/upgraded_successors_deny_old_packages`. With all six validators up, an old package got no receipt and was listed as uncertified.
+
+**Cause.** Each upgraded successor began to inherit the exclusions of a takeover that had ended long ago. That needs peers' seals, which those releases do not serve.
+
+**Fix.** A takeover before `state/settled-end` has nothing to inherit, as in `bug-upgraded-successor-ready-too-early.md`. It costs nothing.
+
+**Test.** `successor_of_a_release_without_seals_assures_its_shards_after_its_upgrade`.
+
+**What remains open.** Those releases save that cursor every 32 slots, and only for settled slots. A successor that is upgraded within that lag of its takeover still refuses until two thirds are upgraded. A margin was rejected, because it would also skip the inheritance from an upgraded predecessor whose term ends just after the upgrade. `successor_that_is_upgraded_just_after_its_takeover_assures_its_shards` is the expected failure.
