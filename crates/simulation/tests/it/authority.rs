@@ -32,7 +32,7 @@ use coreguard_simulation::{Cluster, ClusterConfig, HostIndex, get_builder_key};
 use tempfile::TempDir;
 use tokio::time::{Instant, sleep};
 
-use crate::support::*;
+use crate::{schedule_conflicts::{append_signed, get_schedule}, support::*};
 
 const AUTHORITY_HOST: HostIndex = 1_900;
 const UNUSED_HOST: HostIndex = 1_800;
@@ -666,5 +666,83 @@ fn failed_query_for_the_scheduled_ip_version_moves_no_validator() {
             (record.first_epoch, &record.roster.validators),
             (2, &operator.state.validators)
         );
+    });
+}
+
+#[test]
+fn key_of_an_interrupted_proposal_keeps_its_index_while_several_records_are_due() {
+    run_with_validators(9, async |cluster, mut operator| {
+        let mut proposed = operator.state.clone();
+        start_successor(cluster, &mut proposed, 1).await;
+        operator.state.validators[2] = proposed.validators[1].clone();
+        let target = proposed.to_target(cluster.parameters()).unwrap();
+        let record = operator.planner.plan_record(&cluster.schedule, 0, &target).unwrap().unwrap();
+        let key = operator.planner.seed.derive_signing_key();
+        let proposal = Proposal::sign(&cluster.schedule.network().id(), &key, 1, record).encode();
+        let client = cluster.create_client();
+        exchange(client.endpoint(), 0, kind::OFFER_PROPOSAL, &[&proposal]).await.unwrap();
+
+        operator.planner.horizon_epochs = NonZeroU32::new(16).unwrap();
+        let result = run_authority(cluster, &operator).await;
+        assert!(cluster.schedule.get_last_record().roster == target.roster, "the key has moved");
+        assert!(matches!(result, Err(AuthorityError::Roster(_))), "{result:?}");
+    });
+}
+
+#[test]
+fn authority_that_starts_in_an_outage_keeps_the_last_records_ip_version() {
+    run_with_operator(async |cluster, mut operator| {
+        let ipv6: SocketAddr = "[2001:db8::5]:9000".parse().unwrap();
+        operator.state.validators[5].address = ipv6.into();
+        run_authority(cluster, &operator).await.unwrap();
+        cluster.kill(cluster.list_hosts());
+        operator.planner.horizon_epochs = NonZeroU32::new(16).unwrap();
+        let (client, records_path, state_path) = operator.prepare_process(cluster).await;
+        fs::remove_file(&records_path).unwrap();
+        write_dns_name(&state_path, ipv6);
+        let mut authority =
+            Authority::open(client.clone(), operator.planner, records_path).unwrap();
+        authority.set_resolver(Arc::new(move |_| Box::pin(ready(Ok(vec![ipv6])))));
+        let check_records = async {
+            sleep(Duration::from_secs(60)).await;
+            cluster.restart(cluster.list_hosts()).await;
+            sleep(Duration::from_secs(120)).await;
+            let records = client.schedule().get_records(3, usize::MAX).0;
+            assert!(!records.is_empty());
+            for signed in records {
+                assert_eq!(signed.record.roster.validators[5].address, ipv6.into());
+            }
+        };
+        run_beside(&mut authority, &state_path, check_records).await;
+    });
+}
+
+#[test]
+fn authority_exits_once_two_thirds_contradict_a_fetched_record() {
+    run_with_operator(async |cluster, operator| {
+        cluster.kill([0]);
+        run_authority(cluster, &operator).await.unwrap();
+        cluster.kill(1..6);
+        cluster.restart([0]).await;
+        append_signed(get_schedule(cluster, 0), 1_000, |_| {});
+        let (client, records_path, state_path) = operator.prepare_process(cluster).await;
+        fs::remove_file(&records_path).unwrap();
+        let mut authority =
+            Authority::open(client.clone(), operator.planner.clone(), records_path).unwrap();
+        let restart_majority = async {
+            sleep(Duration::from_secs(60)).await;
+            cluster.kill([0]);
+            cluster.restart(1..6).await;
+            sleep(Duration::from_secs(120)).await;
+        };
+        let error = tokio::select! {
+            biased;
+            result = authority.run(&state_path) => result.unwrap_err(),
+            () = restart_majority => panic!("the authority keeps the contradicted record"),
+        };
+        assert!(error.to_string().contains("different record for epoch 2"), "{error}");
+        drop(authority);
+        client.close().await;
+        run_authority(cluster, &operator).await.unwrap();
     });
 }

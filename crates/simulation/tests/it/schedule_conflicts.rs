@@ -19,12 +19,12 @@ fn build_config(validator_count: u16) -> ClusterConfig {
     ClusterConfig { epoch_count: 2, ..ClusterConfig::new(1, validator_count) }
 }
 
-fn get_schedule(cluster: &Cluster, host: HostIndex) -> &Schedule {
+pub fn get_schedule(cluster: &Cluster, host: HostIndex) -> &Schedule {
     cluster.get_host(host).node.as_ref().unwrap().schedule()
 }
 
 /// Appends the last record, as `edit` changes it, with the signature of the first authority key.
-fn append_signed(schedule: &Schedule, epoch_count: u32, edit: impl FnOnce(&mut ScheduleRecord)) {
+pub fn append_signed(schedule: &Schedule, epoch_count: u32, edit: impl FnOnce(&mut ScheduleRecord)) {
     let first_epoch = schedule.end_epoch();
     let mut record = ScheduleRecord { first_epoch, epoch_count, ..schedule.get_last_record() };
     edit(&mut record);
@@ -189,5 +189,20 @@ fn confirmed_record_is_kept_against_keys_that_leak_later() {
         cluster.restart([0]).await;
         assert_eq!(restart_exited(cluster, 10).await, [0; 0]);
         assert!(has_true_records(cluster, 0));
+    });
+}
+
+#[test]
+fn client_does_not_take_a_record_that_only_one_running_validator_has() {
+    run_with(build_config(6), async |cluster| {
+        append_signed(&cluster.schedule, 100, |_| {});
+        for host in cluster.list_hosts() {
+            append_signed(get_schedule(cluster, host), if host == 0 { 1_000 } else { 100 }, |_| {});
+        }
+        let clients = Vec::from_iter((0..20).map(|_| cluster.create_client()));
+        futures::future::join_all(clients.iter().map(|client| client.fetch_epoch(2))).await;
+        for client in clients {
+            assert_eq!(client.schedule().end_epoch(), 102);
+        }
     });
 }
