@@ -1,10 +1,17 @@
 //! Finds validators that answer, and fetches the schedule records that a call needs from them.
 
-use std::{ops::Range, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    sync::Arc,
+    time::Duration,
+};
 
-use coreguard_protocol::{ChainView, Epoch, EpochIndex, Slot, Validator};
+use bytes::Bytes;
+use coreguard_protocol::{ChainView, Epoch, EpochIndex, PeerDetails, Public, Slot, Validator};
 use futures::future::{join, join_all};
-use tokio::sync::Notify;
+use parking_lot::Mutex;
+use tokio::{sync::Notify, time::sleep};
 
 use crate::{Client, Error};
 
@@ -13,6 +20,11 @@ use crate::{Client, Error};
 const SAMPLE_SIZE: usize = 6;
 /// Records are fetched for this many epochs beyond the needed ones, so that few calls wait for one.
 const PREFETCH_EPOCHS: EpochIndex = 4;
+/// A validator may hold a second signed record for an epoch, so records are taken once more than a
+/// third of the sample have sent them.
+const MIN_SENDER_COUNT: usize = SAMPLE_SIZE / 3 + 1;
+/// After this time one sender suffices, because a client may reach only its bootstrap peer.
+const AGREEMENT_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Client {
     /// Returns epoch `index`, fetching its schedule record from validators if necessary.
@@ -95,12 +107,33 @@ impl Client {
         let missing = self.schedule.find_missing(epochs.clone());
         let roster = self.schedule.get_last_record().roster;
         let (epochs, new_record) = (&epochs, &Notify::new());
-        let ask = |peer| async move {
-            let result = self.schedule_fetcher.fetch_page(&peer, missing.unwrap_or_default()).await;
-            if self.schedule.find_missing(epochs.clone()) != missing {
-                new_record.notify_one();
+        let (request, new_page) = (missing.unwrap_or_default(), &Notify::new());
+        let pages = &Mutex::new(BTreeMap::new());
+        let insert_pages = |min_sender_count| async move {
+            let ranked_pages = rank_pages(&pages.lock(), min_sender_count);
+            for page in ranked_pages {
+                // An invalid page counts as an empty one, which its sender could send as well.
+                let _ = self.schedule_fetcher.insert_page(request, page).await;
+                if self.schedule.find_missing(epochs.clone()) != missing {
+                    return new_record.notify_one();
+                }
             }
-            result.ok()
+        };
+        let ask = |peer: PeerDetails| async move {
+            let page = self.schedule_fetcher.request_page(&peer, request).await.ok()?;
+            if !page.is_empty() {
+                pages.lock().insert(peer.id.0, page);
+                new_page.notify_one();
+                insert_pages(MIN_SENDER_COUNT).await;
+            }
+            Some(())
+        };
+        let insert_after_timeout = async {
+            loop {
+                new_page.notified().await;
+                sleep(AGREEMENT_TIMEOUT).await;
+                insert_pages(1).await;
+            }
         };
         let mut peers = Vec::from_iter(roster.validators.iter().map(Validator::to_peer));
         // A bootstrap peer's address is newer than the record's.
@@ -111,11 +144,25 @@ impl Client {
         let has_answer = tokio::select! {
             biased;
             () = new_record.notified() => true,
+            never = insert_after_timeout => never,
             (sampled, named) = join(sampled, named) => {
+                if self.schedule.find_missing(epochs.clone()) == missing {
+                    insert_pages(1).await;
+                }
                 !sampled.is_empty() || named.iter().any(Option::is_some)
             }
         };
         let has_new_record = self.schedule.find_missing(epochs.clone()) != missing;
         (has_answer || has_new_record).then_some(has_new_record).ok_or(Error::NoValidatorAnswered)
     }
+}
+
+/// Returns the distinct `pages` with at least `min_sender_count` senders, those with the most first.
+/// The page of a validator that holds further records starts with the bytes of the shorter page.
+fn rank_pages(pages: &BTreeMap<Public, Bytes>, min_sender_count: usize) -> Vec<Bytes> {
+    let count_senders =
+        |page: &Bytes| pages.values().filter(|other| other.starts_with(page)).count();
+    let ranked = BTreeSet::from_iter(pages.values().map(|page| (count_senders(page), page)));
+    let agreed = ranked.into_iter().rev().take_while(|&(count, _)| count >= min_sender_count);
+    agreed.map(|(_, page)| page.clone()).collect()
 }

@@ -47,6 +47,7 @@ mod network_time;
 mod program_input;
 mod read;
 mod receipts;
+mod record_comparison;
 mod sampling;
 mod seals;
 mod status;
@@ -63,6 +64,7 @@ pub use follow::{Cursor, Follower, PackageFilter};
 pub use local_run::LocalRun;
 pub use program_input::{is_program_input, may_have_program_input};
 pub use read::{compute_file_root, is_published_file};
+pub use record_comparison::ContradictedRecord;
 pub use status::{NetworkStatus, ReplacedValidator, RollupStatus, ValidatorStatus};
 pub use submit::{
     AttemptError, Cause, ClockOffset, EventHandler, EventKind, Evidence, Journal, JournalEntry,

@@ -2,6 +2,7 @@
 
 use std::{ops::Range, sync::Arc, time::Duration};
 
+use bytes::Bytes;
 use coreguard_network::{Endpoint, TrafficClass};
 use coreguard_protocol::{
     ChainView, EpochIndex, PeerDetails, Schedule, ScheduleError, Slot,
@@ -58,8 +59,25 @@ impl ScheduleFetcher {
         peer: &PeerDetails,
         request: ScheduleRequest,
     ) -> Result<(), ScheduleFetchError> {
+        self.insert_page(request, self.request_page(peer, request).await?).await
+    }
+
+    /// Returns the unverified reply of `peer` to `request`.
+    pub async fn request_page(
+        &self,
+        peer: &PeerDetails,
+        request: ScheduleRequest,
+    ) -> Result<Bytes, CallError> {
         let reply = call::<GetScheduleRange>(&self.endpoint, peer, self.class, &request);
-        let page = timeout(PAGE_TIMEOUT, reply).await.map_err(CallError::from)??;
+        timeout(PAGE_TIMEOUT, reply).await?
+    }
+
+    /// Verifies and inserts the records of `page`, which is a reply to `request`.
+    pub async fn insert_page(
+        &self,
+        request: ScheduleRequest,
+        page: Bytes,
+    ) -> Result<(), ScheduleFetchError> {
         let schedule = self.schedule.clone();
         Ok(run_blocking(Pool::Short, move || schedule.insert_page(&request, &page)).await?)
     }

@@ -109,7 +109,8 @@ impl CoreguardServer for Arc<Backend> {
     }
 
     fn get_guarantors(&self, core: CoreIndex, slot: Option<Slot>) -> Result<Vec<Peer>, Error> {
-        self.list_guarantors(core, slot.unwrap_or_else(|| self.node.get_status().slot))
+        let get_current_slot = || self.parameters().get_slot(self.node.get_client_time());
+        self.list_guarantors(core, slot.unwrap_or_else(get_current_slot))
     }
 
     async fn get_tickets(&self, epoch: Option<EpochIndex>) -> Result<LotteryView, Error> {

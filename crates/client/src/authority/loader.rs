@@ -109,7 +109,7 @@ impl<'a> Loader<'a> {
             if self.path.metadata().is_ok_and(|metadata| !metadata.is_file()) {
                 return Ok(target);
             }
-            if !self.is_schedule_fetched || !target.is_reached(&self.client.schedule) {
+            if !target.is_reached(&self.client.schedule) {
                 settle_timer.await;
             }
             if target.has_removals(&self.client.schedule)
@@ -135,11 +135,11 @@ impl<'a> Loader<'a> {
             quorum_check = self.fetch_schedule(&roster).await;
             self.is_schedule_fetched = quorum_check.is_ok();
         }
-        if lookups.iter().any(Result::is_err) {
-            // Such a validator keeps the address of the last record.
-            quorum_check?;
+        match Target::build(self.path, state, lookups, &self.client.schedule, self.own_key) {
+            Err(error) if !error.is_transient() => Err(error),
+            // Addresses, IP versions and removals all depend on the last record.
+            result => quorum_check.and(result),
         }
-        Target::build(self.path, state, lookups, &self.client.schedule, self.own_key)
     }
 
     async fn fetch_schedule(&self, roster: &Roster) -> Result<(), AuthorityError> {

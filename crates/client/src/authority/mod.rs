@@ -40,7 +40,7 @@ use replacements::{Holders, list_replaced};
 pub use target::{Target, prove_possession};
 use tokio::{sync::watch, time::sleep};
 
-use crate::{Client, files};
+use crate::{Client, ContradictedRecord, files};
 
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(2);
@@ -83,6 +83,8 @@ pub enum AuthorityError {
     UnprovenKey(Public),
     #[error("next_authority {} is a retired authority key; remove it or use a new key", to_hex(.0))]
     RetiredKey(Public),
+    #[error("{0}, and move its records file away if that has the record")]
+    Contradicted(ContradictedRecord),
     #[error(transparent)]
     Schedule(#[from] ScheduleError),
 }
@@ -188,10 +190,12 @@ impl Authority {
             }
             Err(error) => return Err(error),
         });
+        let client = self.client.clone();
         tokio::select! {
             biased;
             never = loader.follow_file(&state) => match never {},
             result = self.follow_state(&state) => result,
+            error = client.wait_for_contradiction() => Err(AuthorityError::Contradicted(error)),
         }
     }
 
@@ -292,6 +296,8 @@ impl Authority {
             let Some(record) = self.planner.plan_record(schedule, current_epoch, &limited)? else {
                 break;
             };
+            // The previous iteration may have signed an interrupted proposal for another target.
+            target.check_indices(schedule)?;
             let record = self.client.propose_record(&self.key, record, answers).await?;
             let deferred_indices = list_replaced(&record.roster, &target.roster);
             if !deferred_indices.is_empty() {

@@ -49,15 +49,18 @@ async fn validator_whose_clock_is_ahead_submits_at_the_networks_time() {
         assert_eq!(result["guarantee"]["anchor_slot"], package.anchor_slot);
 
         let client = connect_http(&test.servers[0]);
-        let fetch_guarantors = async |slot: Option<u32>| -> Value {
-            client.request("coreguard_guarantors", (0, slot)).await.unwrap()
+        let fetch_guarantors = async |slot: Option<u32>| {
+            let peers: Vec<Value> =
+                client.request("coreguard_guarantors", (0, slot)).await.unwrap();
+            Vec::from_iter(peers.iter().map(|peer| peer["index"].clone()))
         };
         let get_slot = || test.network.parameters().get_slot(node.get_client_time());
-        let (first_slot, actual, last_slot) = (get_slot(), fetch_guarantors(None).await, get_slot());
+        let (first_slot, actual, last_slot) =
+            (get_slot(), fetch_guarantors(None).await, get_slot());
         let mut expected = Vec::new();
         for slot in first_slot.saturating_sub(1)..=last_slot + 1 {
             expected.push(fetch_guarantors(Some(slot)).await);
         }
-        assert!(expected.contains(&actual), "{actual}");
+        assert!(expected.contains(&actual), "{actual:?}");
     }
 }

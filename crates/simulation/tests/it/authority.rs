@@ -32,7 +32,10 @@ use coreguard_simulation::{Cluster, ClusterConfig, HostIndex, get_builder_key};
 use tempfile::TempDir;
 use tokio::time::{Instant, sleep};
 
-use crate::{schedule_conflicts::{append_signed, get_schedule}, support::*};
+use crate::{
+    schedule_conflicts::{append_signed, get_schedule},
+    support::*,
+};
 
 const AUTHORITY_HOST: HostIndex = 1_900;
 const UNUSED_HOST: HostIndex = 1_800;

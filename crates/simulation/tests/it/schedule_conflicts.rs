@@ -24,7 +24,11 @@ pub fn get_schedule(cluster: &Cluster, host: HostIndex) -> &Schedule {
 }
 
 /// Appends the last record, as `edit` changes it, with the signature of the first authority key.
-pub fn append_signed(schedule: &Schedule, epoch_count: u32, edit: impl FnOnce(&mut ScheduleRecord)) {
+pub fn append_signed(
+    schedule: &Schedule,
+    epoch_count: u32,
+    edit: impl FnOnce(&mut ScheduleRecord),
+) {
     let first_epoch = schedule.end_epoch();
     let mut record = ScheduleRecord { first_epoch, epoch_count, ..schedule.get_last_record() };
     edit(&mut record);
