@@ -16,4 +16,4 @@ The first conclusion was that no rule can avoid this, since all honest excluders
 
 **Cost.** That wait, and one more request per successor when a successor reads inherited slots.
 
-**Limits.** A predecessor that is declared lost is a lost disk, and counts towards the third. Peers also do not wait for a successor that took over under an earlier release, since it has already assured its reports, and an upgrade of all validators at once would otherwise never end.
+**Limits.** A predecessor that is declared lost is a lost disk, and counts towards the third. Peers also do not wait for a successor that took over under an earlier release, since it has already assured its reports, and an upgrade of all validators at once would otherwise never end. That exception first lived only in the upgrading process, and an independent tester deadlocked three successors with one restart (`tenures/restart_after_upgrade_blocks_successors`). It is now saved in `state/unchecked-closed-end`, and the test is `upgraded_successors_that_restart_before_a_quorum_is_up_become_complete`.

@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep};
 
 use super::{
     Custody, Synchronizer,
+    inheritance::save_unchecked_closed_end,
     progress::load_state,
     seals::{CLOSURE_STATE, Closure},
 };
@@ -43,8 +44,10 @@ impl Closure {
         let Some(((closed_end, unsure, withdrawn), unswept_start, checkpoint)) =
             load_state::<Checkpoint>(files, CHECKPOINT_STATE)
         else {
+            save_unchecked_closed_end(files, 0..closure.closed_end);
             return Ok(closure.require_sweep(0));
         };
+        save_unchecked_closed_end(files, closed_end..closure.closed_end);
         let checked = Self { closed_end, unsure, withdrawn, unswept_start };
         let closure = match files.read_state(CLOSURE_STATE) {
             // It differs after a rollback, and in a copy that took the two files at different times.

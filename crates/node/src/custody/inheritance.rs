@@ -28,6 +28,7 @@ use super::{
 use crate::{chain::Chain, request::RequestError};
 
 const INHERITANCE_STATE: &str = "inherited-exclusions";
+const UNCHECKED_CLOSED_END_STATE: &str = "unchecked-closed-end";
 /// A predecessor counts as silent after this many failed readings.
 const MAX_FAILURE_COUNT: u32 = 4;
 /// So it does for the slots that remain after this time, since it may reveal one slot per reading.
@@ -45,7 +46,7 @@ pub struct Inheritance {
     pub unconfirmed: BTreeSet<ListPosition>,
     /// The anchor slots for which the predecessor was silent, and that await the others' seals.
     pub unverified_slots: Range<Slot>,
-    /// The end of the slots that an earlier release closed, if this process upgraded the directory.
+    /// The end of the slots that an earlier release closed.
     pub unchecked_closed_end: Slot,
     /// Whether the last step of the verification has failed.
     pub is_blocked: bool,
@@ -58,8 +59,11 @@ impl Inheritance {
         // A takeover under a release without seals left no exclusions to inherit.
         let term_start = term_start.max(load_state(files, SETTLED_END_STATE).unwrap_or(0));
         let unconfirmed = &closure.withdrawn & &positions;
-        let unchecked_closed_end =
-            if closure.unswept_start == Some(0) { closure.closed_end } else { 0 };
+        let unchecked_closed_end = if closure.unswept_start == Some(0) {
+            closure.closed_end
+        } else {
+            load_state(files, UNCHECKED_CLOSED_END_STATE).unwrap_or(0)
+        };
         Mutex::new(Self {
             term_start,
             unconfirmed,
@@ -78,6 +82,16 @@ impl Inheritance {
             .into_iter()
             .find_map(|slot| find_predecessor(chain, slot));
         predecessor.filter(|predecessor| predecessor.end_slot > self.term_start)
+    }
+}
+
+/// Records that an earlier release closed `slots`, which the next checkpoint hides. It blocks on the disk.
+pub fn save_unchecked_closed_end(files: &StateFiles, slots: Range<Slot>) {
+    if !slots.is_empty()
+        && let Err(error) =
+            files.write_state(UNCHECKED_CLOSED_END_STATE, &codec::encode(&slots.end))
+    {
+        tracing::warn!(%error, "cannot record which slots an earlier release closed");
     }
 }
 

@@ -3,7 +3,7 @@
 //! Only it knows which shards it holds, so it names each of them to the current holder of its index,
 //! and needs that validator's signature that it stores them too (CE 235). The exceptions are a
 //! report that a quorum has excluded, which never gets a certificate, and an expired one that at most a
-//! third hold. Its disk may be empty or old, so that validator must also have caught up with its peers.
+//! third hold. If its disk is empty or old, that validator must also have caught up with its peers.
 
 use std::{collections::BTreeSet, ops::Range, sync::Arc, time::Duration};
 
@@ -28,7 +28,12 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-use super::{Catalog, catalog::to_list_position, release::Releases, seals::Seals};
+use super::{
+    Catalog,
+    catalog::to_list_position,
+    release::Releases,
+    seals::{Closure, Seals},
+};
 use crate::{
     chain::{Chain, Peers},
     request::{Call, RequestError},
@@ -169,6 +174,19 @@ impl Retirement {
             })
     }
 
+    /// Returns whether the disk has closed the slots of this validator's tenure, and holds a shard that
+    /// is anchored in it. An empty disk or an old backup does not.
+    async fn has_tenure_data(&self, successor: &Successor) -> Result<bool, RequestError> {
+        let (catalog, chain) = (self.catalog.clone(), self.chain.clone());
+        let Successor { index, tenure_end, .. } = *successor;
+        run_blocking(Pool::Background, move || {
+            let (parameters, closure) = (chain.parameters(), Closure::load(catalog.store.files()));
+            Ok(closure.closed_end >= parameters.get_settled_anchor_end(tenure_end)
+                && !catalog.list_held(parameters, index, 0..tenure_end, None, 1)?.is_empty())
+        })
+        .await
+    }
+
     /// Fails while `successor` may still obtain a shard of this validator's tenure, which could be on a
     /// volume that is not mounted here.
     async fn check_caught_up(&self, successor: &Successor) -> Result<(), RequestError> {
@@ -213,7 +231,9 @@ impl Retirement {
             *self.last_round_time.lock() = first_signature_time;
         }
         for successor in &successors {
-            self.check_caught_up(successor).await?;
+            if !self.has_tenure_data(successor).await? {
+                self.check_caught_up(successor).await?;
+            }
         }
         let files = self.catalog.store.files().clone();
         let released =

@@ -11,7 +11,7 @@ use coreguard_protocol::{
     messages::{Seal, kind},
 };
 use coreguard_simulation::{
-    Cluster, ClusterConfig, FaultyPeer, Forgery, HostIndex, Route, get_peer,
+    Cluster, ClusterConfig, FaultyPeer, Forgery, HostIndex, RepeatedKey, Route, get_peer,
 };
 use coreguard_store::FileSystem;
 
@@ -179,8 +179,8 @@ fn copied_declaration_of_a_lost_key_does_not_cover_a_later_predecessor() {
     });
 }
 
-/// Restarts `host` without the state files that 5c6e8ca does not write.
-async fn restart_as_upgrade(cluster: &mut Cluster, host: HostIndex) {
+/// Stops `host`, and removes the state files that 5c6e8ca does not write.
+fn remove_new_state_files(cluster: &mut Cluster, host: HostIndex) {
     let disk = cluster.get_host(host).disk.snapshot();
     for (path, _) in disk.list_files() {
         if path.ends_with("checkpoint") || path.ends_with("inherited-exclusions") {
@@ -188,6 +188,10 @@ async fn restart_as_upgrade(cluster: &mut Cluster, host: HostIndex) {
         }
     }
     cluster.replace_disk(host, disk);
+}
+
+async fn restart_as_upgrade(cluster: &mut Cluster, host: HostIndex) {
+    remove_new_state_files(cluster, host);
     cluster.restart([host]).await;
     let deadline = tokio::time::Instant::now() + Duration::from_secs(120);
     while cluster.get_host(host).get_status().unwrap().is_checking_history {
@@ -219,5 +223,45 @@ fn upgraded_successor_becomes_ready_only_once_it_assures_its_shards() {
         cluster.stall_replies(2, &[kind::GET_SEAL]);
         restart_as_upgrade(cluster, successor).await;
         assert!(is_assured_by(cluster, successor, &package).await);
+    });
+}
+
+#[test]
+fn upgraded_successors_that_restart_before_a_quorum_is_up_become_complete() {
+    run_with(create_config(), async |cluster| {
+        let package = certify_small(cluster, 0).await;
+        let successors = replace_validators(cluster, &[0, 1, 2]).await;
+        cluster.restart(successors.clone()).await;
+        cluster.wait_for_slot(4 * EPOCH_SLOTS).await;
+        cluster.kill([0, 1, 2, 4, 5]);
+        successors.iter().for_each(|&host| remove_new_state_files(cluster, host));
+        cluster.restart(successors.clone()).await;
+        cluster.wait_slots(20).await;
+        cluster.kill(successors.clone());
+        cluster.restart(successors.iter().copied().chain([4, 5])).await;
+        cluster.wait_slots(20).await;
+        for host in successors {
+            assert!(is_assured_by(cluster, host, &package).await, "host {host}");
+        }
+    });
+}
+
+#[test]
+fn uncertified_guarantee_and_a_stopped_validator_do_not_block_a_release() {
+    run_with(ClusterConfig { epoch_count: 2, ..ClusterConfig::new(1, 6) }, async |cluster| {
+        let (pair, others) = (cluster.get_pair(0), list_non_guarantors(cluster, 0));
+        let package = certify_small(cluster, 0).await;
+        let forgery = cluster.forge(&package, RepeatedKey::SegmentsRoot, pair, cluster.get_slot());
+        let peer = FaultyPeer::start(cluster, pair[0]);
+        for &host in &others[..2] {
+            peer.push_shard(host, &forgery).await.unwrap();
+        }
+        peer.distribute(Route::Announcement, &[Forgery { shards: None, ..forgery }]).await;
+        drop(peer);
+        let successor = replace_validators(cluster, &others[2..]).await[0];
+        cluster.restart([successor]).await;
+        cluster.wait_for_slot(cluster.parameters().get_epoch_start(6)).await;
+        let status = cluster.create_client().fetch_network_status().await.unwrap();
+        assert!(status.replaced_validators[0].may_stop);
     });
 }
