@@ -10,6 +10,7 @@ from pathlib import Path
 
 from .cluster import COMMAND_TIMEOUT_SECS, Cluster, Node
 from .history import Call, Content, Import, Listing, LotteryView, Read, Submission, Verification
+from .package_checks import FETCH_KINDS
 from .wire import (
     SEGMENT_LEN,
     build_tree,
@@ -24,6 +25,7 @@ COMMAND_READ_KINDS = ("file", "segments", "bundle", "audit", "receipt")
 RPC_READ_KINDS = ("rpc_segments", "rpc_report", "rpc_status")
 DEFECTS = ("unknown_root", "unknown_package", "bad_index", "unauthorized", "expired")
 SUBMIT_TIMEOUT_SECS = 8
+MAX_DELETED_AGE_SLOTS = 60
 # Guarantors relay bundles of 2 MiB or more.
 RELAYED_FILE_LEN = 2_200_000
 LARGE_FILE_LENS = range(3_000_000, 6_000_000)
@@ -149,6 +151,12 @@ class Clients:
             kind = rng.choice(COMMAND_READ_KINDS * 2 + RPC_READ_KINDS)
             read = self.read_over_rpc if kind in RPC_READ_KINDS else self.read_with_command
             self.history.reads.append(read(rng.choice(candidates), kind, rng))
+
+    def fetch_deleted_package(self, rng: random.Random) -> None:
+        delay = self.cluster.profile.deletion_delay_slots
+        if candidates := self.find_certified(-delay - MAX_DELETED_AGE_SLOTS, -delay):
+            read = self.read_with_command(rng.choice(candidates), rng.choice(FETCH_KINDS), rng)
+            self.history.reads.append(read)
 
     def read_with_command(self, source: Submission, kind: str, rng: random.Random) -> Read:
         package_hash, path = source.call.result["package_hash"], self.create_path()

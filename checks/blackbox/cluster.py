@@ -40,6 +40,7 @@ class Node:
         self.write_config(self.address)
         # A program that replaces itself with the validator, such as `env` or `taskset`.
         self.command_prefix: list[str] = []
+        self.options: list[str] = []
         self.process: subprocess.Popen[bytes] | None = None
         self.past_pids: list[int] = []
         self.outage: Outage | None = None
@@ -70,7 +71,7 @@ class Node:
     def spawn(self) -> None:
         self.begin_outage().spawn_time = self.cluster.get_time()
         arguments = ["node", "--config", f"{self.name}/config.toml", "--exit-on-stdin-close"]
-        command: list[str | Path] = [*self.command_prefix, self.binary, *arguments]
+        command: list[str | Path] = [*self.command_prefix, self.binary, *arguments, *self.options]
         self.process = self.cluster.spawn(command, self.directory / "node.log")
         self.past_pids.append(self.process.pid)
 

@@ -32,6 +32,11 @@ NO_CRASH = "liveness: no process panics, exits or hangs"
 
 REJECTED_TEXT = "rejected the package"
 EXPIRED_TEXT = "expired without a receipt"
+INCOMPLETE_AUDIT_TEXT = "the audit is incomplete"
+
+FETCH_KINDS = ("file", "segments", "bundle")
+# A killed validator loses its unsaved running time, and must confirm the time again.
+RESTART_LAG_SLOTS = 2
 
 
 def find_sent_hashes(submission: Submission) -> set[str]:
@@ -88,6 +93,8 @@ class PackageChecker:
         check_item(NO_CRASH, not history.crashes, history.crashes)
         self.verdict.require_items(RECEIPT_VERIFIES, READ_SUCCEEDS, LISTING_COMPLETE)
         self.verdict.require_items(INVALID_REFUSED, VERIFY_DECIDES, FINAL_IS_TRUE)
+        if self.profile.retention_slots < self.profile.fault_slots.stop:
+            self.verdict.require_items(EXPIRED_REFUSED)
 
     def verify_receipt(self, receipt_hex: str, call: Call) -> Receipt | None:
         check_item = self.verdict.check_item
@@ -172,6 +179,35 @@ class PackageChecker:
             lost_keys |= history.find_down_keys(call.start, call.end)
         return len(set(receipt.assurer_keys) - lost_keys)
 
+    def is_deletion_due(self, package_hash: str, call: Call) -> bool:
+        """Returns whether too few validators to serve `call` may still store the package. Deletion
+        needs running time, so downtime delays it, and a damaged disk may have lost that time."""
+        history, profile = self.history, self.profile
+        anchor_slot = self.receipts[package_hash][1].report.anchor_slot
+        excess = call.start - profile.get_expiry_slot(anchor_slot) - profile.deletion_delay_slots
+        lags: defaultdict[str, float] = defaultdict(float)
+        for outage in history.outages:
+            if outage.start <= call.start and outage.end >= anchor_slot:
+                lags[outage.key] += outage.end - outage.start + RESTART_LAG_SLOTS
+        keys = {key for key, lag in lags.items() if lag > excess}
+        keys |= history.find_damaged_keys(anchor_slot, call.end)
+        return excess >= 0 and len(keys) < profile.recovery_threshold
+
+    def are_expired_parents_known(self, package_hash: str, call: Call) -> bool:
+        """Returns whether two thirds are up and intact to name the root of each expired import."""
+        history, profile = self.history, self.profile
+        submission = next(
+            item for item in history.submissions if package_hash in find_sent_hashes(item)
+        )
+        for item in submission.imports:
+            anchor_slot = self.receipts[item.package_hash][1].report.anchor_slot
+            lost_keys = history.find_damaged_keys(anchor_slot, call.end)
+            lost_keys |= history.find_down_keys(call.start, call.end)
+            is_expired = call.end >= profile.get_expiry_slot(anchor_slot)
+            if is_expired and 3 * len(lost_keys) > profile.validator_count:
+                return False
+        return True
+
     def check_read(self, read: Read) -> None:
         call, check_item, profile = read.call, self.verdict.check_item, self.profile
         evidence = describe_call(call)
@@ -186,7 +222,7 @@ class PackageChecker:
         expiry_slot = profile.get_expiry_slot(
             self.receipts[read.package_hash][1].report.anchor_slot
         )
-        if call.start >= expiry_slot and read.kind in ("file", "segments", "bundle"):
+        if read.kind in FETCH_KINDS and self.is_deletion_due(read.package_hash, call):
             check_item(EXPIRED_REFUSED, not call.is_success, evidence)
         if call.end >= expiry_slot:
             return
@@ -199,6 +235,8 @@ class PackageChecker:
             is_required &= call.arguments[0] not in self.history.find_down_keys(
                 call.start, call.end
             )
+        if read.kind == "audit" and INCOMPLETE_AUDIT_TEXT in call.log:
+            is_required &= self.are_expired_parents_known(read.package_hash, call)
         if is_required:
             check_item(READ_SUCCEEDS, call.is_success, evidence)
 

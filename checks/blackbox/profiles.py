@@ -65,6 +65,12 @@ class Profile:
     def get_expiry_slot(self, anchor_slot: int) -> int:
         return anchor_slot + self.window_slots + self.retention_slots
 
+    @property
+    def deletion_delay_slots(self) -> float:
+        """A validator that has run throughout deletes a package this long after its expiry: 5.5 s
+        for the age of its peers' times, two slots for its running time and two for maintenance."""
+        return 5_500 / self.slot_ms + 4
+
 
 # At 6, 9, 15 and 24 validators R is V/3 + 1, as at 1,023, so the code has no slack.
 PROFILES = {

@@ -24,6 +24,7 @@ REPAIR_SLOTS = 90
 # With R validators, a lookup by package hash waits about 10 s for the others.
 FINAL_READER_COUNT = 128
 FINAL_READS_TIMEOUT_SECS = 120
+DELETED_READ_COUNT = 64
 
 
 def run_concurrently(tasks: list[Callable[[], object]], thread_count: int | None = None) -> None:
@@ -61,6 +62,7 @@ def run_profile(cluster: Cluster, seed: int) -> None:
     for action, count, gap in [
         (clients.submit_random_package, BUILDER_COUNT, submit_gap),
         (clients.read_random_package, READER_COUNT, 0.7),
+        (clients.fetch_deleted_package, READER_COUNT, 1.0),
         (clients.list_random_core, 2, 2.0),
         (
             follower.follow_briefly,
@@ -88,6 +90,8 @@ def run_profile(cluster: Cluster, seed: int) -> None:
         previous.check_upgraded_network(random.Random(seed))
     else:
         cluster.sleep_until(end_slot + min(REPAIR_SLOTS, profile.retention_slots / 2))
+    rngs = [random.Random(f"{seed} deleted {index}") for index in range(DELETED_READ_COUNT)]
+    run_concurrently([partial(clients.fetch_deleted_package, rng) for rng in rngs])
     final_hashes = set().union(*map(find_final_hashes, history.submissions))
     run_concurrently([partial(clients.request_receipt, item) for item in final_hashes], 24)
     run_concurrently([partial(clients.list_core, core) for core in cores])

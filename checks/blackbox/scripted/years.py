@@ -7,7 +7,7 @@ from functools import partial
 from ..cluster import Cluster, Node, start_nodes
 from ..package_checks import describe_call
 from ..procedures import is_ready
-from ..run import RECOVERY_TIMEOUT_SECS
+from ..run import RECOVERY_TIMEOUT_SECS, run_concurrently
 from .builders import Builders
 from .clocks import find_faketime_library
 from .load import Load, poll_until
@@ -19,6 +19,7 @@ from .trace import Trace
 AGE_DAYS = 3 * 365
 AUTHORITY_KEY_FILE = "last-authority.key"
 SYNC_TIMEOUT_SECS = 60
+VERIFIER_COUNT = 8
 # The retired keys agree that a year has passed, that no record exists and that nothing is stored.
 UNANIMOUS_VARIANTS = {205: "denial", 208: "empty", 209: "a year ahead", 210: "no records"}
 UNANIMOUS_VARIANTS |= {214: "far future", 233: "no records", 234: "a year ahead"}
@@ -55,7 +56,11 @@ def skip_years(load: Load) -> None:
     cluster.authority_key_file = AUTHORITY_KEY_FILE
     cluster.final_nodes = successors + cluster.nodes[-KEPT_COUNT:]
     cluster.write_desired_state(cluster.final_nodes)
+    # No validator has seen these records, and too few of network.json are left to accept an offer.
+    kept_node = cluster.final_nodes[-1]
+    kept_node.options = ["--records", f"{AUTHORITY_KEY_FILE}.records"]
     start_nodes(cluster.final_nodes)
+    kept_node.options = []
     cluster.start_authority()
     wait_until_complete(load, "after years of records")
     check_old_receipts(load, receipts + schedule.receipts)
@@ -86,7 +91,7 @@ def wait_until_complete(load: Load, condition: str) -> None:
 
 
 def check_old_receipts(load: Load, receipts: list[OldReceipt]) -> None:
-    for receipt in receipts:
+    def check_receipt(receipt: OldReceipt) -> None:
         path = str(load.builders.files.write_file(receipt.data))
         for options in ([], ["--online"], ["--records", f"{AUTHORITY_KEY_FILE}.records"]):
             call = load.cluster.run_client_command("verify", path, *options)
@@ -99,10 +104,18 @@ def check_old_receipts(load: Load, receipts: list[OldReceipt]) -> None:
                 name = "years: verify rejects a retired authority key"
                 load.record_observation(name, not call.is_success, describe_call(call))
 
+    # A rejection waits for the retired validators.
+    run_concurrently([partial(check_receipt, receipt) for receipt in receipts], VERIFIER_COUNT)
+
 
 def wipe_validators_beside_retired_keys(load: Load, receipts: list[OldReceipt]) -> None:
     """Mocks hold all but one of the keys in network.json, which every new client asks first."""
     cluster, roster = load.cluster, load.cluster.final_nodes
+    # The last validator of network.json has no honest peer there.
+    arguments = ["--key", f"{roster[0].name}/validator.key", "--address", roster[0].address]
+    peer = cluster.run_setup_command(["show-key", *arguments])["peer"]
+    with (roster[-1].directory / "config.toml").open("a") as config_file:
+        config_file.write(f'bootstrap_peers = ["{peer}"]\n')
     load.check_progress("after years of records")
     indices = {node: index for index, node in enumerate(cluster.nodes[:-KEPT_COUNT])}
     run_retired_keys = partial(run_mocks, cluster, load.trace, indices, roster)

@@ -13,7 +13,7 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use coreguard_client::{Client, ClientConfig};
 use coreguard_protocol::{
-    Network, Parameters, PeerDetails, Receipt, Seed, SegmentTreeRoot, Slot, ValIndex,
+    Network, Parameters, PeerDetails, Receipt, Schedule, Seed, SegmentTreeRoot, Slot, ValIndex,
     VerifiedGuarantee, WorkPackageHash, WorkReportHash,
     hex::parse_hex,
     messages::{GuaranteeKey, MAX_RECORD_LIST_LEN},
@@ -24,6 +24,14 @@ use coreguard_runtime::{read_limited, read_limited_text};
 pub const STANDARD_STREAM: &str = "-";
 /// Its schedule records are all of a receipt that can be large.
 const MAX_RECEIPT_LEN: usize = 2 * MAX_RECORD_LIST_LEN;
+/// About 10,000 changes of the roster at 1,023 validators, in the format of release 0.1.0.
+const MAX_RECORDS_FILE_LEN: usize = 1 << 30;
+
+/// Adds the records of the authority's records file at `path` to `schedule`.
+pub fn load_records(schedule: &Schedule, path: &Path) -> Result<()> {
+    (schedule.load_records_file(&read_bytes(path, MAX_RECORDS_FILE_LEN)?))
+        .with_context(|| format!("{} is not this network's records file", path.display()))
+}
 
 /// The network of an offline command.
 #[derive(clap::Args)]

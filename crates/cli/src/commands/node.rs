@@ -9,10 +9,11 @@ use anyhow::{Context, Result};
 use coreguard_node::{Config, Environment, Node};
 use coreguard_protocol::{Network, Seed, hex::to_hex};
 use coreguard_rpc::Server;
+use coreguard_runtime::{Pool, run_blocking};
 use tokio::{net::unix::pipe, time::sleep};
 
 use crate::{
-    inputs::{load_network, load_seed},
+    inputs::{load_network, load_records, load_seed},
     output::Report,
     process::{build_runtime, listen_for_shutdown, raise_open_file_limit},
 };
@@ -23,6 +24,9 @@ pub struct Args {
     /// The validator's config.toml
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
+    /// Restore the schedule from the authority's records file, if no validator has it any more
+    #[arg(long, value_name = "FILE")]
+    records: Option<PathBuf>,
     /// Shut down when standard input, which must be a pipe, is closed by the parent process
     #[arg(long)]
     exit_on_stdin_close: bool,
@@ -33,11 +37,12 @@ pub fn run(args: Args) -> Result<Report> {
     raise_open_file_limit();
     let thread_count = config.worker_threads.unwrap_or_else(Config::get_default_worker_threads);
     let runtime = build_runtime(thread_count)?;
-    runtime.block_on(run_node(config, args.exit_on_stdin_close))?;
+    runtime.block_on(run_node(config, args))?;
     Ok(Report::default())
 }
 
-async fn run_node(config: Config, exit_on_stdin_close: bool) -> Result<()> {
+async fn run_node(config: Config, args: Args) -> Result<()> {
+    let Args { records, exit_on_stdin_close, .. } = args;
     let shutdown_signal = listen_for_shutdown()?;
     let (network, seed) = (load_network(&config.network_file)?, load_seed(&config.key_file)?);
     let environment = bind_environment(&config, &network, &seed)?;
@@ -45,6 +50,14 @@ async fn run_node(config: Config, exit_on_stdin_close: bool) -> Result<()> {
     let node = Arc::new(
         Node::start(network, seed, data_directory.clone(), config.settings, environment).await?,
     );
+    if let Some(path) = records {
+        // The node saves the new records and dials their validators in its next slot.
+        let schedule = node.schedule().clone();
+        if let Err(error) = run_blocking(Pool::Long, move || load_records(&schedule, &path)).await {
+            node.close().await;
+            return Err(error);
+        }
+    }
     let server = Server::start_configured(node.clone(), data_directory, config.rpc)?;
     tracing::info!(address = %node.local_address(), "listening");
     let shutdown = async {

@@ -12,12 +12,9 @@ use coreguard_protocol::{
 use coreguard_runtime::{Clock, SystemClock};
 
 use crate::{
-    inputs::{NetworkArg, read_bytes, read_receipt},
+    inputs::{NetworkArg, load_records, read_bytes, read_receipt},
     output::{Report, print_progress},
 };
-
-/// About 10,000 changes of the roster at 1,023 validators, in the format of release 0.1.0.
-const MAX_RECORDS_FILE_LEN: usize = 1 << 30;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -57,9 +54,7 @@ impl<'a> Verifier<'a> {
     fn load(args: &'a Args) -> Result<Self> {
         let schedule = Schedule::new(args.network.network_file.load()?);
         if let Some(path) = &args.records {
-            (schedule.load_records_file(&read_bytes(path, MAX_RECORDS_FILE_LEN)?)).with_context(
-                || format!("{} is not this network's records file", path.display()),
-            )?;
+            load_records(&schedule, path)?;
         }
         Ok(Self { args, schedule, client: None })
     }

@@ -8,13 +8,14 @@ use std::{
         linux::net::SocketAddrExt,
         unix::net::{self as unix, UnixListener},
     },
-    sync::Mutex,
+    sync::{Arc, Mutex},
 };
 
+use coreguard_protocol::{ChainView, Network, RecordList, Schedule, ScheduleRecord, Seed};
 use rustix::process::Signal;
-use serde_json::json;
+use serde_json::{Value, json};
 
-use crate::harness::{Process, Workspace, wait_until};
+use crate::harness::{Process, Workspace, get_text, wait_until};
 
 #[test]
 fn core_with_more_than_four_builders_is_reported() {
@@ -113,6 +114,55 @@ fn network_from_keygen_accepts_a_new_rollup_and_a_new_validator() {
     wait_until(|| workspace.run_json(status)["replaced_may_stop"] == json!([peer]));
     assert!(nodes.into_iter().chain([successor, authority]).all(|node| node.stop(Signal::TERM)));
     workspace.assert_failure(&format!("{submit} --core 1"), 1, "no validator answered");
+}
+
+/// No validator of `network.json` is left, so none accepts an offer of the lost records.
+#[test]
+fn schedule_that_every_validator_has_lost_is_restored_from_the_records_file() {
+    let workspace = Workspace::new();
+    let generate_entry = |index, address| {
+        workspace.run_text(&format!("keygen --output {index}.key --address {address}"))
+    };
+    let addresses = [(); 12].map(|()| reserve_address());
+    let entries = Vec::from_iter((0..12).map(|index| generate_entry(index, addresses[index])));
+    workspace.run_json("keygen --output authority.key");
+    let [network, successor_network] = [("network", 0..6), ("other", 6..12)].map(|(name, range)| {
+        workspace.write_file("desired.toml", entries[range].concat());
+        workspace.run_json(&format!(
+            "network create --key authority.key --desired-state desired.toml --horizon-epochs 2 --output {name}.json --slot-ms 500 --epoch-slots 2 --rotation-slots 2 --tickets-per-validator 0"
+        ));
+        Network::from_json(&workspace.read_text(&format!("{name}.json"))).unwrap()
+    });
+    let schedule = Schedule::new(network);
+    let seed: Seed = workspace.read_text("authority.key").trim().parse().unwrap();
+    for (index, successor) in successor_network.first_record().roster.validators.iter().enumerate()
+    {
+        let (first_epoch, epoch_count) = (schedule.end_epoch(), if index < 5 { 1 } else { 1_000 });
+        let mut record = ScheduleRecord { first_epoch, epoch_count, ..schedule.get_last_record() };
+        Arc::make_mut(&mut record.roster).validators[index] = successor.clone();
+        let signed = record.sign(&schedule.network().id(), &seed.derive_signing_key());
+        schedule.extend(RecordList(vec![signed])).unwrap();
+    }
+    workspace.write_file("records", schedule.encode_records_file());
+
+    let peer = workspace.run_json(&format!("show-key --key 6.key --address {}", addresses[6]));
+    let peer = get_text(&peer, "peer");
+    for (index, address) in addresses.iter().enumerate().skip(6) {
+        let lines =
+            format!("listen_address = '{address}'\n[settings]\nbootstrap_peers = ['{peer}']");
+        workspace.write_file(&format!("{index}.toml"), format_config(index) + &lines);
+    }
+    workspace.assert_failure("node --config 6.toml --records other.json", 1, "records file");
+    let _first = workspace.spawn_command("node --config 6.toml --records records");
+    let _others = [7, 8, 9, 10, 11]
+        .map(|index| workspace.spawn_command(&format!("node --config {index}.toml")));
+    let status =
+        format!("status --network network.json --samples 0 --bootstrap-peer {peer} --json");
+    wait_until(|| {
+        let output = workspace.run_command(&status);
+        serde_json::from_slice(&output.stdout)
+            .is_ok_and(|status: Value| status["assuring_count"] == 6)
+    });
 }
 
 /// Puts a new key at index 5 of the desired state, and starts its node.

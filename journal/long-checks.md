@@ -1,0 +1,36 @@
+# The long checks after the fixes to 5c6e8ca
+
+All runs used dev-profile binaries on one host with 32 CPUs, whose load average was mostly 50 to 130.
+
+## Black box
+
+| Commit | Seed | Runs | Result |
+|---|---|---|---|
+| 44d5cad | 9109 | 38 profiles, and upgrades from e1ce96c, 6912f48 and 5c6e8ca | 39 of 41 pass. `expiry` and `years` fail. |
+| 44d5cad | 9109 | `ledger.py`, and `alt_da.py` without a seed | Pass |
+| 7f138e5 | 9109 | `expiry`, first update of its check | Fails on a damaged `identity`, and checks only one deleted package |
+| 7f138e5 | 9109 | `expiry`, with more reads of deleted packages | Passes, with 86 of those checked |
+| 7414cc3 | 9110 | `replacement`, `procedures`, `turnover`, `stalls`, `liars-third` | Pass |
+| 7f138e5 | 9109 | `years` with `node --records` | Stopped, because a wiped validator never regained the schedule |
+| 7414cc3 | 9109 | `years`, also with a bootstrap peer | One check fails |
+
+**`years`** found `bug-lost-schedule-cannot-be-restored.md`. Its last original validator now has the bootstrap peer that the changelog requires, and old receipts are verified concurrently. It still fails: all six validators are ready but incomplete 60 s after their first start. They were complete after both later wipes. The suspected cause is that the profile's predecessors never run and are not declared lost, but that was not tested.
+
+**`expiry`** had two outdated checks.
+
+- It required a refusal from the first slot after retention, and all 35 such reads succeeded. Expired data is now readable until it is deleted. The check requires a refusal once fewer than R validators may still store it, given the deletion delay and their downtime. That bound is later. New readers cover it, and a run without such a read fails.
+- One audit was incomplete. Its parent expired during the call, while three of nine validators were down and a fourth had been rolled back. The check now accepts that answer only if a parent has expired and more than a third are down or damaged.
+
+**A damaged `identity`.** A bit flip hit that file just after a validator's start on an empty disk, before any section had a copy. The next start failed, as 5c6e8ca's code does too. Neither the store nor the check was changed, so this can recur. The later pass is no fix.
+
+## Simulation
+
+| Commit | First seed | Seeds | Failures |
+|---|---|---|---|
+| 44d5cad | 710000 | 727 | 710059, 710240, 710547, 710602, 710670, 710685, 710706 |
+| 5540c7d | 711000 | 690 | None |
+| 7414cc3 | 712000 | 837 | 712491, 712516 |
+
+In the first seven, a host exceeded a group's quota. d3deebc fixed the quarantine that caused it, and all seven pass at 5540c7d. An attempt to exempt quarantined reports from the check was wrong, and was dropped.
+
+The last two replay, and are open. In both, after a long history of replacements, a successor returns from a long `Forgeries` fault, and has no record of some certified packages 100 slots later. The cause is unknown, and there is no expected-failure test.
