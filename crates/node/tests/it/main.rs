@@ -1,3 +1,4 @@
 //! The configuration file. `coreguard-simulation` tests running nodes.
 
 mod config;
+mod version;
