@@ -76,3 +76,25 @@ In the one failure, the validators never all connected. The test took ephemeral 
 The existing test sent most kinds a malformed request from eight keys, and counted only tasks. `overload/floods/memory.rs` floods each of the 40 public kinds from 32 keys with its longest request and with a valid one, and measures the heap. A new public kind fails it until it has a request there. It found `bug-request-buffers-exceed-their-charge.md`.
 
 Repair and a builder take under 1 s in every flood. A reader of segment shards waited about 7 s, in the same queue as the flood. That queue's timeout is 10 s, so more keys can probably make one validator refuse it. The memory of decoded requests with thousands of parts was not measured.
+
+## Second review
+
+The reviewer wrote none of the changes, and read them without running them. The review covers each changed or deleted line of the tests, invariants and checks from 41190ab to 6f74bcd that was not already judged. Changes that are not listed only follow an interface, reserve ports or add assertions.
+
+| Test | Change | Verdict |
+|---|---|---|
+| Black-box `expiry`, refusals | A refusal is required after the deletion, and no longer at the expiry. | Weaker. The old check failed on 35 of 35 reads, and the promise was relaxed with it. The new readers test only the later bound. The old check should stay as an expected failure. |
+| Black-box audits | An audit may be incomplete if a parent has expired and more than a third are down or damaged. | Weaker, with need. The exemption is narrow, depends only on injected faults, and follows the documented limit of expired roots. |
+| Black-box `years` | One validator starts with `--records`, and gets a bootstrap peer before its wipe. Receipts are verified concurrently. | Weaker. Assertions and timeouts are the same, but two recoveries that needed no operator now get one. The old form should stay as an expected failure. The profile still fails one check. |
+| `count_idle_tasks` | It returns the minimum of the old sample and an earlier one. | Weaker. It misses a task that leaks between the samples, which are up to four slots apart. |
+| `test_matching_report_disputes_only_with_over_a_third_of_holders` | Four holders give the correct report, and a dispute only if refine is disabled. | Weaker. The case of three holders runs with refine, so it passes even if three holders dispute. It needs the same patch. |
+| `validator_that_missed_a_rotation_drops_a_lying_peers_record` | It replaces an expected failure, compares all records and restarts validators that exit. | Same faults, seed and slot counts, and a stricter final assertion. Weaker in that any validator may exit any number of times, where the recorded cost is one restart. It shows a repair, not a rejection. |
+| `disputed_package_no_longer_resolves_but_its_root_does` | Two tests replace it. One requires the correct report, and the other keeps both refusals. | As strict for the hash. Weaker for the root, which is now imported only after the dispute is resolved. That import should come first. |
+| `nearest_peers_cannot_hide_a_dispute_from_an_importing_guarantor` | It expects a signature and `NoQuorum` instead of `Disputed`. | As strict. The faults are the same, and the observer fails a forged import or a wrong report. |
+| `records_after_a_damaged_one_are_fetched_and_stored_again` | It also erases the tail copies. | As strict. It still asserts that records are lost and then stored again. |
+| `small_files.rs` | Damage hits every copy, the format hash is new, and the limit is 15,050 operations instead of 10,050. | As strict for the new format. The margin is still 50, so one more sync per value fails. |
+| `overload.rs` | A third backlog case may wait for one refine. Queues must be `Some`. | As strict as at 41190ab, since both existing cases keep their bound. The third is the workload of 5c6e8ca, whose bound was lower by that refine. |
+| The testbed's disk estimate | 1,400 bytes of overhead per shard instead of 4,000 | Not a pass criterion. Fewer runs are refused. |
+| Python's `test_follow.py` and RPC's `clocks.rs` | Tests that are newer than 41190ab were revised: a real deletion instead of a mock, two slow lookups instead of one, and guarantors compared by index. | No earlier check is lost. |
+
+`count_idle_tasks` and the three tests after it were then tightened as the reviewer asked. The old forms of `expiry` and `years` are not kept yet. Both conflict with a fix: reads succeed until deletion because no clock proves an expiry, and a validator no longer takes a schedule from a sender that it cannot verify.

@@ -256,7 +256,8 @@ async def test_faulty_third_is_not_believed_while_the_others_are_unreachable(dev
 async def test_matching_report_disputes_only_with_over_a_third_of_holders(devnet, client, report):
     guarantees = [sign_false_report(devnet, report)]
     await push_shards(devnet, guarantees, range(3))
-    assert (await client.find_guarantee(report.package_hash)).report == report
+    with patch("coreguard.search.check_reproduced", return_value=None):
+        assert (await client.find_guarantee(report.package_hash)).report == report
     await push_shards(devnet, guarantees, [3])
     assert (await client.find_guarantee(report.package_hash)).report == report
     # As for a PVM program, whose result Python cannot refute.

@@ -50,15 +50,15 @@ fn disputed_package_resolves_to_its_correct_report() {
             peer.distribute(Route::Push, &[forgery]).await.len() >= cluster.parameters().quorum()
         );
 
+        let root = SegmentTreeRoot::from(exporter.exports.root());
+        let by_root = cluster.prepare(1, PackageBuilder::compute(1).import(root, 0));
+        certify(cluster, &by_root).await;
         let by_hash = cluster.prepare(1, PackageBuilder::compute(1).import(exporter.hash(), 0));
         certify(cluster, &by_hash).await;
         let key = GuaranteeKey::Package(exporter.hash());
         let found =
             cluster.create_client().find_guarantee(key).await.expect("one report is correct");
         assert_eq!(*found.report(), exporter.report);
-        let root = SegmentTreeRoot::from(exporter.exports.root());
-        let by_root = cluster.prepare(1, PackageBuilder::compute(1).import(root, 0));
-        certify(cluster, &by_root).await;
     });
 }
 

@@ -78,7 +78,8 @@ fn validator_that_missed_a_rotation_drops_a_lying_peers_record() {
         cluster.wait_slots(3).await;
         assert_eq!(get_schedule(cluster, 0).end_epoch(), 1_002);
         cluster.restart(2..6).await;
-        restart_exited(cluster, 6).await;
+        // Host 1 is the liar.
+        assert!(matches!(restart_exited(cluster, 6).await[..], [0] | [0, 1]));
         assert!(has_true_records(cluster, 0), "validator 0 follows the retired key");
     });
 }

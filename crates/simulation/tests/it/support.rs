@@ -194,9 +194,10 @@ pub fn encode_key(package: &TestPackage) -> Bytes {
 pub async fn count_idle_tasks(cluster: &Cluster) -> usize {
     let count_tasks = || tokio::runtime::Handle::current().metrics().num_alive_tasks();
     cluster.wait_slots(24).await;
+    cluster.wait_for_rotation().await;
     // A periodic request may be in flight at one instant. A leaked task is in both counts.
     let earlier_count = count_tasks();
-    cluster.wait_for_rotation().await;
+    tokio::time::sleep(std::time::Duration::from_millis(20)).await;
     count_tasks().min(earlier_count)
 }
 
