@@ -1,0 +1,44 @@
+"""A rollup is added and another revoked during an outage that outlasts the schedule. The authority
+starts 8 s before the validators. Its new records must follow the edited file. With --control it
+starts after the validators."""
+
+import sys
+import time
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).parents[1]))
+from harness import IS_CONTROL, require, run_script
+
+
+def run_scenario(cluster):
+    cluster.start(slot_ms=500, epoch_slots=10, rotation_slots=5, horizon_epochs=4)
+    require(cluster.submit_file(cluster.create_file(100)).status == 0, "the submission failed")
+    cluster.authority.kill()
+    cluster.authority.wait()
+    for node in cluster.nodes:
+        node.stop()
+    cluster.builders = [cluster.generate_key("builder-1.key")]
+    cluster.write_desired_state()
+    cluster.sleep_slots(55)
+    if not IS_CONTROL:
+        cluster.start_authority()
+    time.sleep(8)
+    for node in cluster.nodes:
+        node.start()
+    if IS_CONTROL:
+        time.sleep(3)
+        cluster.start_authority()
+    cluster.wait_until_ready(cluster.nodes)
+    cluster.sleep_slots(10)
+    revoked, added = [
+        cluster.submit_file(cluster.create_file(100), "--timeout-secs", 5, builder_index=index)
+        for index in range(2)
+    ]
+    print((cluster.directory / "authority.log").read_text())
+    return revoked.status == 0 or added.status != 0, (
+        f"in slot {cluster.get_slot():.0f} the revoked rollup's submit exits with {revoked.status}, "
+        f"and the added rollup's with {added.status}: {added.last_error}"
+    )
+
+
+run_script(run_scenario)
