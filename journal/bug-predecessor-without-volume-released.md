@@ -4,7 +4,7 @@ An independent tester of replacements suspected it, and the simulation reproduce
 
 **Cause.** The predecessor names its shards to the successor, and had none to name. The successor then recorded the release, so peers no longer waited for that key.
 
-**Fix.** If its disk has no shard of its tenure, or has not closed those slots, a release also needs a successor that has caught up with its peers. It is either complete for the predecessor's tenure, or synced with no shard that it may still obtain. Completeness alone was rejected, because one unsure report or another index's silent predecessor would block the release until expiry.
+**Fix.** If its disk has no shard of its tenure, or has not closed those slots, a release also needs a successor that has caught up with its peers. It is either complete for the predecessor's tenure, or synced with no shard that it may still obtain. Completeness alone was rejected, because an uncertified guarantee and another index's silent predecessor would block the release until expiry.
 
 **Test.** `predecessor_without_its_volume_may_not_stop_while_its_successor_lacks_shards`.
 

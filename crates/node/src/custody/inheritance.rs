@@ -50,6 +50,8 @@ pub struct Inheritance {
     pub unchecked_closed_end: Slot,
     /// Whether the last step of the verification has failed.
     pub is_blocked: bool,
+    /// The `term_start` of the last save, if that failed.
+    pub unsaved_term_start: Option<Slot>,
 }
 
 impl Inheritance {
@@ -71,6 +73,7 @@ impl Inheritance {
             unverified_slots: 0..0,
             unchecked_closed_end,
             is_blocked: false,
+            unsaved_term_start: None,
         })
     }
 
@@ -124,6 +127,11 @@ impl Synchronizer {
                     self.retry(|| self.save_inheritance(predecessor.end_slot)).await;
                 }
                 self.wait_for_inventory().await;
+            }
+            let unsaved_term_start = inheritance.lock().unsaved_term_start;
+            if let Some(term_start) = unsaved_term_start {
+                // After an error, the next slot tries again.
+                let _ = self.save_inheritance(term_start).await;
             }
             if !inheritance.lock().unconfirmed.is_empty() {
                 // After an error, the reports stay unconfirmed.
@@ -202,10 +210,11 @@ impl Synchronizer {
         let (files, is_empty) = (self.custody.catalog.store.files().clone(), positions.is_empty());
         let save =
             move || files.write_state(INHERITANCE_STATE, &codec::encode(&(term_start, positions)));
+        let result = run_blocking(Pool::Short, save).await;
+        self.custody.seals.inheritance.lock().unsaved_term_start =
+            result.is_err().then_some(term_start);
         // A full disk must not silence a validator that has inherited nothing.
-        run_blocking(Pool::Short, save)
-            .await
-            .or_else(|error| is_empty.then_some(()).ok_or(error.into()))
+        result.or_else(|error| is_empty.then_some(()).ok_or(error.into()))
     }
 
     /// Quarantines the held reports of the first unverified slots that a quorum may have excluded, and

@@ -65,6 +65,10 @@ impl Synchronizer {
         let retained = Vec::from_iter(self.list_predecessors().iter().map(Tenure::get_id));
         let is_caller = |tenure: &TenureId| tenure.key == call.request.peer.0;
         let index = retained.iter().position(is_caller).ok_or(Reason::Forbidden)?;
+        // A restart would need the caller's seal again.
+        if self.custody.seals.inheritance.lock().unsaved_term_start.is_some() {
+            return Err(Reason::NotSynced.into());
+        }
         let mut added = retained[index..].to_vec();
         added.retain(|tenure| is_caller(tenure) || inherited.contains(tenure));
         let custody = self.custody.clone();

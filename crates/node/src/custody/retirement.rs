@@ -15,10 +15,7 @@ use coreguard_protocol::{
     },
 };
 use coreguard_request::{
-    methods::{
-        CheckMayStop, ConfirmHandover, FinishHandover, GetCustodyStatus, GetNodeStatus,
-        GetProcessInfo,
-    },
+    methods::{CheckMayStop, ConfirmHandover, FinishHandover, GetCustodyStatus, GetProcessInfo},
     seals::{SealReader, SealTally, SlotVotes},
 };
 use coreguard_runtime::{Backoff, Pool, run_blocking};
@@ -191,12 +188,9 @@ impl Retirement {
     /// volume that is not mounted here.
     async fn check_caught_up(&self, successor: &Successor) -> Result<(), RequestError> {
         let peer = successor.holder.to_peer();
-        // A slot is synced only after its missing shards are counted, so the count is read last.
-        let is_synced =
-            self.peers.call::<GetNodeStatus>(&peer, &()).await?.first_synced_anchor == 0;
         let status = self.peers.call::<GetCustodyStatus>(&peer, &()).await?;
         let is_caught_up = status.is_complete_before(successor.tenure_end)
-            || is_synced && status.missing_shard_count == 0;
+            || status.unsynced_slot_count == 0 && status.missing_shard_count == 0;
         is_caught_up.then_some(()).ok_or(Reason::NotSynced.into())
     }
 

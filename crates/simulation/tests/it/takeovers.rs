@@ -13,7 +13,7 @@ use coreguard_protocol::{
 use coreguard_simulation::{
     Cluster, ClusterConfig, FaultyPeer, Forgery, HostIndex, RepeatedKey, Route, get_peer,
 };
-use coreguard_store::FileSystem;
+use coreguard_store::{Fault, FaultKind, FileSystem};
 
 use crate::{
     successors::{declare_predecessor_lost, expect_expiry, is_assured_by},
@@ -263,5 +263,45 @@ fn uncertified_guarantee_and_a_stopped_validator_do_not_block_a_release() {
         cluster.wait_for_slot(cluster.parameters().get_epoch_start(6)).await;
         let status = cluster.create_client().fetch_network_status().await.unwrap();
         assert!(status.replaced_validators[0].may_stop);
+    });
+}
+
+#[test]
+fn successors_that_took_over_on_full_disks_need_no_predecessor_after_a_restart() {
+    run_with(create_config(), async |cluster| {
+        let package = certify_small(cluster, 0).await;
+        let successors = replace_validators(cluster, &[0, 1, 2]).await;
+        cluster.restart(successors.clone()).await;
+        for (epoch, &host) in (1..).zip(&successors) {
+            cluster.wait_for_slot(epoch * EPOCH_SLOTS - 1).await;
+            let fault = Fault { kind: FaultKind::NoSpace, after_operations: 0 };
+            cluster.get_host(host).disk.set_fault(Some(fault));
+            cluster.wait_slots(6).await;
+            cluster.get_host(host).disk.set_fault(None);
+        }
+        cluster.wait_slots(EPOCH_SLOTS).await;
+        cluster.kill((0..3).chain(successors.clone()));
+        cluster.restart(successors.clone()).await;
+        cluster.wait_slots(20).await;
+        for host in successors {
+            assert!(is_assured_by(cluster, host, &package).await, "host {host}");
+        }
+    });
+}
+
+#[test]
+fn predecessor_without_its_volume_may_not_stop_while_its_successor_is_unsure() {
+    run_with(ClusterConfig { epoch_count: 2, ..ClusterConfig::new(1, 6) }, async |cluster| {
+        cluster.kill([5]);
+        let package = certify_small(cluster, 0).await;
+        let successor = replace_validators(cluster, &[2]).await[0];
+        cluster.wait_for_slot(cluster.parameters().get_epoch_start(4)).await;
+        [3, 4].into_iter().for_each(|host| cluster.stall_replies(host, &[kind::GET_SEAL]));
+        cluster.wipe_disk(2);
+        cluster.restart([2, 5, successor]).await;
+        cluster.wait_slots(20).await;
+        assert!(!cluster.has_shards(successor, from_ref(&package)));
+        let status = cluster.create_client().fetch_network_status().await.unwrap();
+        assert!(!status.replaced_validators[0].may_stop);
     });
 }
