@@ -157,6 +157,7 @@ impl StandIns {
                 let time_ms = get_timestamp() / 1_000;
                 vec![encode(&NetworkTime { time_ms, floor_ms: time_ms })]
             }
+            kind::GET_RETENTION_TIME => vec![encode(&Some(get_timestamp() / 1_000))],
             kind::GET_PROCESS_INFO => {
                 vec![encode(&ProcessInfo { uptime_ms: 0, version: "stand-in".into() })]
             }
