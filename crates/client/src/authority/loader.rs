@@ -29,15 +29,27 @@ pub(super) struct LoadedState {
     pub target: Option<Target>,
     /// Why the current version is unusable.
     pub error: Option<String>,
+    /// Whether the file is unchecked only because no quorum has answered yet.
+    pub is_awaiting_quorum: bool,
 }
 
 impl LoadedState {
+    pub fn from_target(target: Target) -> Self {
+        Self { target: Some(target), ..Self::default() }
+    }
+
+    pub fn set_error(&mut self, error: &AuthorityError) {
+        self.error = Some(format_error(error));
+        self.is_awaiting_quorum = matches!(error, AuthorityError::BelowQuorum { .. });
+    }
+
     /// Drops a target that a later record has made invalid, as an interrupted proposal can. No further
     /// record could be signed for it.
     pub fn revalidate_target(self, schedule: &Schedule) -> Self {
         match self.target.as_ref().map(|target| target.check_indices(schedule)) {
             Some(Err(error)) => {
-                Self { target: None, error: self.error.or(Some(format_error(&error.into()))) }
+                let error = self.error.or(Some(format_error(&error.into())));
+                Self { error, ..Self::default() }
             }
             _ => self,
         }
@@ -86,10 +98,10 @@ impl<'a> Loader<'a> {
                         tracing::info!(first_epoch, "the desired state changed");
                         self.log_revocations(&target.roster);
                     }
-                    state.send_replace(LoadedState { target: Some(target), error: None });
+                    state.send_replace(LoadedState::from_target(target));
                 }
                 Err(error) => {
-                    state.send_modify(|state| state.error = Some(format_error(&error)));
+                    state.send_modify(|state| state.set_error(&error));
                     sleep(self.client.get_authority_poll_interval()).await;
                 }
             }

@@ -184,9 +184,11 @@ impl Authority {
     pub async fn run(&mut self, desired_state_path: &Path) -> Result<(), AuthorityError> {
         let mut loader = self.create_loader(desired_state_path);
         let state = watch::Sender::new(match loader.load_settled().await {
-            Ok(target) => LoadedState { target: Some(target), error: None },
+            Ok(target) => LoadedState::from_target(target),
             Err(error) if error.is_transient() => {
-                LoadedState { target: None, error: Some(format_error(&error)) }
+                let mut state = LoadedState::default();
+                state.set_error(&error);
+                state
             }
             Err(error) => return Err(error),
         });
@@ -210,18 +212,24 @@ impl Authority {
         loop {
             // By a clock that is behind, no record would be due.
             self.client.sync_clock().await;
-            let LoadedState { target, error: desired_state_error } =
+            let LoadedState { target, error: desired_state_error, is_awaiting_quorum } =
                 state.borrow().clone().revalidate_target(&self.client.schedule);
             let clock_offset = self.client.clock.get_offset();
             let mut status =
                 AuthorityStatus { desired_state_error, clock_offset, ..Default::default() };
-            match self.advance_or_repeat(target.as_ref()).await {
-                Ok(()) if check_key(&self.client.schedule, self.key.public()).is_err() => {
-                    return Ok(());
+            if is_awaiting_quorum {
+                // A repeated record would defer the file's edits by a whole horizon.
+                self.client.exchange_with_all(&self.client.schedule.get_last_record().roster).await;
+                status.publication_error = status.desired_state_error.take();
+            } else {
+                match self.advance_or_repeat(target.as_ref()).await {
+                    Ok(()) if check_key(&self.client.schedule, self.key.public()).is_err() => {
+                        return Ok(());
+                    }
+                    Ok(()) => status.published_end_epoch = Some(self.client.schedule.end_epoch()),
+                    Err(error @ AuthorityError::WrongKey { .. }) => return Err(error),
+                    Err(error) => status.publication_error = Some(format_error(&error)),
                 }
-                Ok(()) => status.published_end_epoch = Some(self.client.schedule.end_epoch()),
-                Err(error @ AuthorityError::WrongKey { .. }) => return Err(error),
-                Err(error) => status.publication_error = Some(format_error(&error)),
             }
             self.report_status(status);
             sleep(self.client.get_authority_poll_interval()).await;

@@ -749,3 +749,26 @@ fn authority_exits_once_two_thirds_contradict_a_fetched_record() {
         run_authority(cluster, &operator).await.unwrap();
     });
 }
+
+#[test]
+fn authority_that_starts_in_an_outage_signs_no_record_without_a_pending_edit() {
+    run_with_operator(async |cluster, mut operator| {
+        let first_epoch = cluster.schedule.end_epoch();
+        cluster.kill(cluster.list_hosts());
+        operator.planner.horizon_epochs = NonZeroU32::new(16).unwrap();
+        operator.state.rollups.clear();
+        let (client, records_path, state_path) = operator.prepare_process(cluster).await;
+        let mut authority =
+            Authority::open(client.clone(), operator.planner, records_path).unwrap();
+        let check_records = async {
+            sleep(Duration::from_secs(60)).await;
+            cluster.restart(cluster.list_hosts()).await;
+            sleep(Duration::from_secs(120)).await;
+            assert!(client.schedule().end_epoch() > first_epoch);
+            for signed in client.schedule().get_records(first_epoch, usize::MAX).0 {
+                assert_eq!(signed.record.roster.authorizers[0], []);
+            }
+        };
+        run_beside(&mut authority, &state_path, check_records).await;
+    });
+}
