@@ -33,4 +33,4 @@ All runs used dev-profile binaries on one host with 32 CPUs, whose load average 
 
 In the first seven, a host exceeded a group's quota. d3deebc fixed the quarantine that caused it, and all seven pass at 5540c7d. An attempt to exempt quarantined reports from the check was wrong, and was dropped.
 
-The last two replay, and are open. In both, after a long history of replacements, a successor returns from a long `Forgeries` fault, and has no record of some certified packages 100 slots later. The cause is unknown, and there is no expected-failure test.
+In the last two, after a long history of replacements, a successor returns from a long `Forgeries` fault, and has no record of some certified packages 100 slots later. `bug-full-disk-loses-inheritance.md` has the cause and the fix.
