@@ -1,0 +1,84 @@
+"""A live follower takes a package that arrives during its poll for an earlier exporter.
+
+The packages of one slot each import the previous state by root, starting from Z, and export A, Z, A.
+A follower that was busy polls while the third is submitted. With --control the third exports B.
+"""
+
+import asyncio
+import json
+import signal
+import sys
+from pathlib import Path
+
+import coreguard
+from coreguard.crypto import parse_hash
+
+sys.path.insert(0, str(Path(__file__).parents[1]))
+from harness import BINARY, IS_CONTROL, require, run_script
+
+CHAIN_COUNT = 24
+STATES = "AZB" if IS_CONTROL else "AZA"
+
+
+async def submit_chains(cluster, process):
+    """Returns the hashes of the first two packages of each chain, and Python's order."""
+    network = coreguard.Network.load(cluster.network_path)
+    key = coreguard.load_key(cluster.directory / "builder-0.key")
+    pairs, order = [], []
+    async with coreguard.Client(network) as builder, coreguard.Client(network) as reader:
+        follower = reader.follow_packages(coreguard.Cursor.create(network, [0]))
+
+        async def submit_state(state, slot, parent, padding=b""):
+            imports = [(parent.segments_root, 0)] if parent else []
+            data = f"{state} {len(pairs)}".encode() + padding
+            package = coreguard.build_package(
+                network, key, 0, data, imports=imports, anchor_slot=slot
+            )
+            return (await builder.submit_package(package)).report
+
+        async def read_packages(package_count):
+            async with asyncio.timeout(30):
+                guarantees = [await anext(follower) for _ in range(package_count)]
+            order.extend(each.report.package_hash for each in guarantees)
+
+        for index in range(CHAIN_COUNT):
+            origin = await submit_state("Z", int(cluster.get_slot()), None)
+            await read_packages(1)
+            await asyncio.to_thread(cluster.sleep_slots, 3)
+            slot = int(cluster.get_slot())
+            process.send_signal(signal.SIGSTOP)
+            exporter = await submit_state(STATES[0], slot, origin)
+            importer = await submit_state(STATES[1], slot, exporter)
+            read = asyncio.create_task(read_packages(3))
+            await asyncio.sleep(0.07 + 0.003 * index)
+            asyncio.get_running_loop().call_later(
+                0.001 * index, process.send_signal, signal.SIGCONT
+            )
+            # The padding gives it another hash than the first, and the same export.
+            await submit_state(STATES[2], slot, importer, b"\0")
+            await read
+            pairs.append((exporter.package_hash, importer.package_hash))
+        await asyncio.sleep(3)
+    return pairs, order
+
+
+def run_scenario(cluster):
+    cluster.start(slot_ms=500)
+    log_path = cluster.directory / "follow.log"
+    command = [BINARY, "follow", "--network", "network.json", "--core", 0, "--json"]
+    process = cluster.spawn_process(command, log_path)
+    pairs, python_order = asyncio.run(submit_chains(cluster, process))
+    lines = [line for line in log_path.read_text().splitlines() if line.startswith("{")]
+    cli_order = [parse_hash(json.loads(line)["package_hash"]) for line in lines]
+    require(sorted(cli_order) == sorted(python_order), "the followers returned different packages")
+    cli_count, python_count = (
+        sum(order.index(importer) < order.index(exporter) for exporter, importer in pairs)
+        for order in (cli_order, python_order)
+    )
+    return cli_count or python_count, (
+        f"of {CHAIN_COUNT} importers, `follow` returned {cli_count} and Python {python_count} "
+        "before the only package that they can have imported from"
+    )
+
+
+run_script(run_scenario)
