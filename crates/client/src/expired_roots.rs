@@ -2,45 +2,66 @@
 
 use std::collections::BTreeMap;
 
+use coreguard_network::TrafficClass;
 use coreguard_protocol::{
     Reason, SegmentTreeRoot,
-    messages::{GuaranteeKey, MAX_EXPIRED_KEYS},
+    messages::{ExpiredKey, GuaranteeKey, MAX_EXPIRED_KEYS},
 };
+use coreguard_recovery::{FetchOptions, Source};
+use coreguard_refine::BuilderAuthorizer;
 use coreguard_request::{Decision, Fanout, methods::FindExpiredRoots};
+use futures::{FutureExt, future::try_join_all};
 
-use crate::{Client, Error, RequestError};
+use crate::{Client, Error, RequestError, client::REQUEST_TIMEOUT};
 
 impl Client {
-    /// Returns the root of each of `keys` that two thirds of the validators name as the only one whose
-    /// shard they held. They include an honest holder of every certified report, so no other root
-    /// was certified. It fails if fewer answer.
+    /// Returns the root of each of `keys` that over a third of the validators name as the only one whose
+    /// shard they held, if two thirds name no other. Those include an honest holder of every certified
+    /// report, so no other root was certified. It fails if fewer answer.
     pub(crate) async fn fetch_expired_roots(
         &self,
         keys: &[GuaranteeKey],
     ) -> Result<BTreeMap<GuaranteeKey, SegmentTreeRoot>, Error> {
         let (mut confirmed, required) = (BTreeMap::new(), self.parameters().two_thirds());
-        for batch in keys.chunks(MAX_EXPIRED_KEYS).map(Vec::from) {
+        let min_holder_count = self.parameters().confirmation_threshold();
+        for batch in keys.chunks(MAX_EXPIRED_KEYS) {
             let epoch = self.fetch_confirmed_epoch().await?;
+            let fetches = Vec::from_iter(batch.iter().map(|&key| self.fetch_expired_key(key).boxed()));
+            let expired_keys = try_join_all(fetches).await?;
+            // An empty request still tells an outage from a package that nobody has kept.
+            let (batch, request): (Vec<_>, Vec<_>) = (batch.iter().zip(expired_keys))
+                .filter_map(|(&key, expired_key)| Some((key, expired_key?)))
+                .unzip();
             let requests =
                 Vec::from_iter(
                     epoch.roster().validators.iter().map(|validator| {
-                        self.call::<FindExpiredRoots>(validator.to_peer(), &batch)
+                        self.call::<FindExpiredRoots>(validator.to_peer(), &request)
                     }),
                 );
-            let (mut actual, mut counts) = (0, BTreeMap::<_, usize>::new());
+            let mut actual = 0;
+            // For each key, the replies without a root, and those with each sole root.
+            let mut tallies = vec![(0, BTreeMap::<SegmentTreeRoot, usize>::new()); batch.len()];
             let add_reply = |reply: Result<Vec<Vec<SegmentTreeRoot>>, RequestError>| {
                 actual += usize::from(match &reply {
                     // An earlier release has kept no roots.
                     Err(RequestError::Refused(refusal)) => refusal.reason == Reason::Unsupported,
                     reply => reply.is_ok(),
                 });
-                for (&key, roots) in batch.iter().zip(reply.unwrap_or_default()) {
-                    let &[root] = &roots[..] else { continue };
-                    let count = counts.entry((key, root)).or_default();
-                    *count += 1;
-                    confirmed.extend((*count == required).then_some((key, root)));
+                for ((&key, (empty_count, counts)), roots) in
+                    batch.iter().zip(&mut tallies).zip(reply.unwrap_or_default())
+                {
+                    match roots[..] {
+                        [] => *empty_count += 1,
+                        [root] => *counts.entry(root).or_default() += 1,
+                        _ => {}
+                    }
+                    for (&root, &count) in counts.iter() {
+                        if count >= min_holder_count && count + *empty_count >= required {
+                            confirmed.insert(key, root);
+                        }
+                    }
                 }
-                Decision::stop_if(batch.iter().all(|key| confirmed.contains_key(key)))
+                Decision::stop_if(actual >= required && batch.iter().all(|key| confirmed.contains_key(key)))
             };
             Fanout::all(requests).run(add_reply).await;
             if actual < required {
@@ -48,5 +69,21 @@ impl Client {
             }
         }
         Ok(confirmed)
+    }
+
+    /// Adds the package's own core and anchor slot to a package hash, which any guarantors can repeat.
+    async fn fetch_expired_key(&self, key: GuaranteeKey) -> Result<Option<ExpiredKey>, Error> {
+        let hash = match key {
+            GuaranteeKey::Package(hash) => hash,
+            GuaranteeKey::SegmentsRoot(root) => return Ok(Some(ExpiredKey::SegmentsRoot(root))),
+            GuaranteeKey::Report(_) => return Ok(None),
+        };
+        let options =
+            FetchOptions { source: Source::Any, class: TrafficClass::Reads, timeout: 2 * REQUEST_TIMEOUT };
+        let package = self.recovery.fetch_parent_package(hash, options).await?;
+        Ok(package.and_then(|package| {
+            let core = BuilderAuthorizer::parse(package.contents()).ok()?.core;
+            Some(ExpiredKey::Package { hash, core, anchor_slot: package.anchor_slot() })
+        }))
     }
 }

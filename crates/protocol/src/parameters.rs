@@ -9,10 +9,13 @@ use coreguard_coding::Code;
 use jam_types::{MAX_CORE_COUNT, MIN_VAL_COUNT, ProtocolParameters, VALS_PER_CORE};
 use serde::{Deserialize, Serialize};
 
-use crate::{
+use crate::{WorkPackageHash, 
     CoreIndex, EpochIndex, Slot, ValIndex,
     codec::{Decode, Encode},
 };
+
+/// With a third of the validators faulty, all holders of one parent in 43 million are.
+const MAX_PARENT_HOLDER_COUNT: ValIndex = 16;
 
 /// The largest tolerated difference between the clocks of two honest participants.
 pub const MAX_CLOCK_SKEW: Duration = Duration::from_millis(500);
@@ -137,6 +140,19 @@ impl Parameters {
     /// Returns the validator that holds shard `shard_index` of each package of `core`.
     pub fn get_shard_holder(&self, core: CoreIndex, shard_index: u16) -> ValIndex {
         (shard_index + self.validator_count - self.get_shard_offset(core)) % self.validator_count
+    }
+
+    /// Returns the validators that keep the package with `hash` while a retained report names it, in
+    /// the order in which they fetch it. Each is from another of equal ranges of indices.
+    pub fn list_parent_holders(&self, hash: WorkPackageHash) -> Vec<ValIndex> {
+        let holder_count = self.validator_count.min(MAX_PARENT_HOLDER_COUNT);
+        let get_start = |range_index: ValIndex| range_index * self.validator_count / holder_count;
+        let select_holder = |rank: ValIndex| {
+            let range_index = (rank + ValIndex::from(hash.0[31])) % holder_count;
+            let (start, end) = (get_start(range_index), get_start(range_index + 1));
+            start + ValIndex::from(hash.0[usize::from(range_index)]) % (end - start)
+        };
+        (0..holder_count).map(select_holder).collect()
     }
 
     fn get_shard_offset(&self, core: CoreIndex) -> u16 {

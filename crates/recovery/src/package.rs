@@ -1,6 +1,6 @@
 //! Work packages without their extrinsics and imports (CE 247), verified against their hash.
 
-use coreguard_protocol::{Package, VerifiedGuarantee, messages::PackageRequest};
+use coreguard_protocol::{Package, VerifiedGuarantee, WorkPackageHash, messages::PackageRequest};
 use coreguard_request::{gather::Failure, methods::GetPackage};
 use tokio::time::sleep;
 
@@ -15,6 +15,26 @@ impl Recovery {
         options: FetchOptions,
     ) -> Result<Package, Error> {
         self.fetch_work_package(guarantee, &Fetch::start(options)).await
+    }
+
+    /// Returns the package with `package_hash` from the validators that keep it for its children, or
+    /// `None` if none of them supplies it.
+    pub async fn fetch_parent_package(
+        &self,
+        package_hash: WorkPackageHash,
+        options: FetchOptions,
+    ) -> Result<Option<Package>, Error> {
+        let indices = self.parameters().list_parent_holders(package_hash);
+        let mut holders = self.rank_validators(&*self.get_latest_epoch()?, indices.into_iter());
+        holders.retain(|holder| holder.id != self.inner.endpoint.local_id());
+        let (candidates, fetch) = (self.plan_single_request(holders, 0), &Fetch::start(options));
+        let request = &PackageRequest { package_hash, erasure_root: Default::default() };
+        let request_package = |holder| async move {
+            let reply = self.call_holder::<GetPackage>(holder, fetch, request, usize::MAX).await?;
+            decode_package(&reply, package_hash).ok_or(Failure::Invalid)
+        };
+        let replies = self.collect(candidates, fetch.deadline.clone(), request_package).await;
+        Ok(replies.into_values().next())
     }
 
     /// Returns the package that `guarantee` names. If neither a guarantor's cache nor the bundle's
@@ -33,9 +53,7 @@ impl Recovery {
         if let Some(package) = last_package.filter(|package| package.hash() == package_hash) {
             return Ok(package);
         }
-        let decode = |bytes: &[u8]| {
-            Package::decode_from_bundle(bytes).ok().filter(|package| package.hash() == package_hash)
-        };
+        let decode = |bytes: &[u8]| decode_package(bytes, package_hash);
         let first_holder = self.parameters().get_shard_holder(guarantee.core(), 0);
         let mut holders = self.rank_guarantors(guarantee);
         holders
@@ -65,4 +83,8 @@ impl Recovery {
         self.inner.state.lock().last_package = Some(package.clone());
         Ok(package)
     }
+}
+
+fn decode_package(bytes: &[u8], package_hash: WorkPackageHash) -> Option<Package> {
+    Package::decode_from_bundle(bytes).ok().filter(|package| package.hash() == package_hash)
 }

@@ -61,7 +61,7 @@ define_methods! {
     FindGuarantees = FIND_GUARANTEES:
         ReadRequests<GuaranteeKey> => Encoded<GuaranteeLookup, MAX_LOOKUP_LEN>;
     SurveyKey = SURVEY_KEY: Small<SurveyRequest> => Encoded<Vec<ListPosition>, MAX_HOLDINGS_LEN>;
-    FindExpiredRoots = FIND_EXPIRED_ROOTS: Encoded<Vec<GuaranteeKey>, MAX_EXPIRED_ROOTS_LEN>
+    FindExpiredRoots = FIND_EXPIRED_ROOTS: Encoded<Vec<ExpiredKey>, MAX_EXPIRED_ROOTS_LEN>
         => Encoded<Vec<Vec<SegmentTreeRoot>>, MAX_EXPIRED_ROOTS_LEN>;
     CheckRepeatedHashes = CHECK_REPEATED_HASHES:
         Sequence<(Slot, WorkPackageHash), MAX_POSITIONS_LEN> => Encoded<Vec<bool>, MAX_POSITIONS_LEN>;

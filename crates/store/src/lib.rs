@@ -33,7 +33,7 @@ pub use error::{Error, SigningError};
 pub use file_system::{Fault, FaultKind, MemoryFileSystem};
 pub use file_system::{File, FileId, FileLock, FileSystem, OsFileSystem};
 pub use identity::Identity;
-pub use index::ExpiredRoots;
+pub use index::{ExpiredRoots, ParentPackages};
 #[cfg(feature = "fault-injection")]
 pub use inspect::{ShardLocation, locate_shards, parse_untrusted_record};
 pub use log::Log;

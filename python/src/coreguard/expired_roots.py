@@ -3,35 +3,62 @@
 from collections import Counter
 from contextlib import aclosing
 
-from .codec import Reader, decode_exact, encode_list
+from .codec import Reader, decode_exact, encode_int, encode_list
 from .errors import Reason, RefusedError, UnavailableError
+from .hedging import run_hedged
+from .limits import MAX_PACKAGE_SIZE
 from .lookup import KeyKind, fetch_confirmed_validators
 from .network import Validator
+from .package import PackageHeader, decode_bundle_header
 from .peers import Peers
 from .transport import Connection
 
 _MAX_REPLY_SIZE = 2 + 2 * 32
+_MAX_PARENT_HOLDER_COUNT = 16
+
+
+def list_parent_holders(validator_count: int, package_hash: bytes) -> list[int]:
+    """Returns the indices that keep a package while a retained report names its hash."""
+    count = min(validator_count, _MAX_PARENT_HOLDER_COUNT)
+    starts = [index * validator_count // count for index in range(count + 1)]
+    order = ((rank + package_hash[31]) % count for rank in range(count))
+    return [starts[i] + package_hash[i] % (starts[i + 1] - starts[i]) for i in order]
 
 
 async def fetch_expired_root(peers: Peers, package_hash: bytes) -> bytes:
-    """Returns the root that two thirds of the validators name as the only one that they held.
+    """Returns the only root that over a third of the validators held, if two thirds held no other.
 
-    They include an honest holder of every certified report, so no other root was certified.
+    Those include an honest holder of every certified report, so no other root was certified.
     """
+    parameters = peers.network.parameters
+    validators = await fetch_confirmed_validators(peers)
+
+    async def request_header(connection: Connection, _: Validator) -> PackageHeader:
+        request = package_hash + bytes(32)
+        [package] = await connection.send_request(247, [request], 1, MAX_PACKAGE_SIZE)
+        return decode_bundle_header(peers.network, package, package_hash)
+
+    async def fetch_header(index: int) -> PackageHeader:
+        return await peers.query_validator(validators[index], request_header)
+
+    # Any guarantors can repeat the hash, and only the package names its core.
+    holders = list_parent_holders(parameters.validator_count, package_hash)
+    [header] = await run_hedged(holders, fetch_header)
+    key = package_hash + encode_int(header.core, 2) + encode_int(header.anchor_slot, 4)
 
     async def request_roots(connection: Connection, _: Validator) -> tuple[bytes, ...]:
-        request = encode_list([bytes([KeyKind.PACKAGE_HASH]) + package_hash])
+        request = encode_list([bytes([KeyKind.PACKAGE_HASH]) + key])
         [reply] = await connection.send_request(253, [request], 1, _MAX_REPLY_SIZE)
         lists = decode_exact(reply, lambda reader: reader.read_list(Reader.read_hashes))
         return lists[0] if lists else ()
 
-    counts, required_count = Counter[bytes](), peers.network.parameters.quorum - 1
-    validators = await fetch_confirmed_validators(peers)
+    counts, required_count = Counter[tuple[bytes, ...]](), parameters.quorum - 1
     async with aclosing(peers.poll_pooled(validators, request_roots, required_count)) as replies:
-        async for roots in replies:
-            if len(roots) == 1:
-                counts.update(roots)
-                if counts[roots[0]] == required_count:
+        async for reply in replies:
+            counts[reply] += 1
+            for roots, count in counts.items():
+                is_held = len(roots) == 1 and count > parameters.max_faulty_count
+                if is_held and count + counts[()] >= required_count:
                     return roots[0]
     raise UnavailableError(f"too few validators confirm a root of package 0x{package_hash.hex()}")
 

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use coreguard_coding::{Shard, ShardDigest};
 use coreguard_protocol::{
     CoreIndex, Reason, SegmentTreeRoot, Slot, VerifiedGuarantee, WorkPackageHash, WorkReportHash,
-    messages::{
+    messages::{ExpiredKey, 
         GuaranteeKey, HoldingsRequest, ListPosition, ListRequest, MAX_GUARANTEES_PER_KEY,
         MAX_HOLDINGS, MAX_LISTED_GUARANTEES, MAX_REQUESTED_POSITIONS, SealScope,
         SegmentShardsRequest, ShardRequest, SurveyRequest,
@@ -45,26 +45,34 @@ impl Catalog {
     }
 
     /// Returns, for each of `keys`, up to two distinct segments roots of the reports whose shard is or
-    /// was held, and that are anchored before `anchor_slot_end`. For a package hash, only the reports
-    /// that were matched with the package count.
+    /// was held, and that are anchored before `anchor_slot_end`.
     pub fn find_expired_roots(
         &self,
-        keys: &[GuaranteeKey],
+        keys: &[ExpiredKey],
         anchor_slot_end: Slot,
     ) -> Result<Vec<Vec<SegmentTreeRoot>>, RequestError> {
         self.check_index()?;
-        let (keys, mut stored) =
-            (Vec::from_iter(keys.iter().copied().map(to_store_key)), Vec::new());
-        // Records come first, because their roots are saved before they are deleted.
-        for &key in &keys {
+        let find_roots = |&key: &ExpiredKey| {
+            let (store_key, core, anchors) = match key {
+                ExpiredKey::Package { hash, core, anchor_slot } => {
+                    let end = anchor_slot_end.min(anchor_slot.saturating_add(1));
+                    (Key::Package(hash.0), Some(core), anchor_slot..end)
+                }
+                ExpiredKey::SegmentsRoot(root) => {
+                    (Key::SegmentsRoot(root.0), None, 0..anchor_slot_end)
+                }
+            };
             let mut roots = BTreeSet::new();
-            for (index, record) in self.store.iterate_matches(key, 0)?.enumerate() {
+            // Records come first, because their roots are saved before they are deleted.
+            for (index, record) in self.store.iterate_matches(store_key, anchors.start)?.enumerate() {
                 let record = record?;
-                if record.entry.anchor_slot >= anchor_slot_end {
+                if record.entry.anchor_slot >= anchors.end {
                     break;
                 }
-                roots.extend(record.shard_index().map(|_| record.entry.segments_root));
-                if matches!(key, Key::SegmentsRoot(_)) && !roots.is_empty() {
+                if core.is_none_or(|core| core == record.entry.core) {
+                    roots.extend(record.shard_index().map(|_| record.entry.segments_root));
+                }
+                if core.is_none() && !roots.is_empty() {
                     break;
                 }
                 // Only colluding guarantors repeat a package hash this often.
@@ -72,19 +80,16 @@ impl Catalog {
                     return Err(Reason::Oversize.into());
                 }
             }
-            stored.push(roots);
-        }
-        let deleted = self.store.expired_roots().find_roots(&keys)?;
-        let merge = |(key, (stored, deleted)): (Key, (BTreeSet<Hash>, BTreeSet<Hash>))| {
-            let mut roots = &stored | &deleted;
-            if let Key::Package(hash) = key
-                && !roots.is_empty()
-            {
-                roots = self.store.expired_roots().find_matched_roots(hash)?;
-            }
+            let deleted = self.store.expired_roots();
+            roots.extend(match key {
+                ExpiredKey::Package { hash, core, anchor_slot } => {
+                    deleted.find_matching_roots(hash.0, core, anchor_slot)?
+                }
+                ExpiredKey::SegmentsRoot(_) => deleted.find_roots(&[store_key])?.remove(0),
+            });
             Ok(roots.into_iter().take(2).map(Into::into).collect())
         };
-        keys.into_iter().zip(stored.into_iter().zip(deleted)).map(merge).collect()
+        keys.iter().map(find_roots).collect()
     }
 
     /// Returns the highest anchor slot of a deleted shard with segments root `root`.

@@ -56,6 +56,7 @@ fn maintain(store: &Store, chain: &Chain, expired_anchor_end: Slot, is_save_due:
         store
             .expired_roots()
             .remove_before(chain.parameters().get_oldest_retained_anchor(expired_anchor_end)),
+        store.parent_packages().maintain(expired_anchor_end),
         chain.save_running_time(store.files()),
         store.maintain(),
         store.relocate_records(expired_anchor_end),

@@ -1,119 +1,117 @@
-//! Matches the reports of *parents* with their packages, while those can still be read.
+//! Keeps the packages of *parents* for as long as their children.
 //!
 //! A parent is a package whose hash a stored report imports from or requires. Any two guarantors can
-//! sign a report with that hash, and a client cannot refute it once the parent is deleted. So CE 253
-//! names only roots that were matched here. See `journal/bug-expired-forgery-validates-import.md`.
+//! sign a report with that hash, and only the package shows which core's reports count. It verifies
+//! against its hash, so a few holders suffice. See `journal/bug-expired-parents-unverified.md`.
 
-use std::{
-    cmp::Reverse,
-    collections::{BTreeMap, BTreeSet},
-    mem,
-    ops::Range,
-    sync::Arc,
-};
+use std::{collections::BTreeMap, mem, ops::Range, sync::Arc};
 
 use coreguard_network::TrafficClass;
-use coreguard_protocol::{
-    Parameters, Reason, Slot, VerifiedGuarantee, WorkPackageHash, messages::GuaranteeKey,
-};
+use coreguard_protocol::{Package, Parameters, Reason, Slot, VerifiedGuarantee, WorkPackageHash};
 use coreguard_recovery::{FetchOptions, Source};
-use coreguard_refine::is_report_of;
 use coreguard_runtime::{Pool, run_blocking};
 use coreguard_store::Key;
-use futures::future::join_all;
+use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
-use rand::seq::SliceRandom;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
-use super::{Catalog, Synchronizer, record::decode_guarantee, transfers::Pacer};
-use crate::{request::RequestError, timing::REPAIR_TIMEOUT};
+use super::{Catalog, Synchronizer, record::decode_guarantee};
+use crate::{
+    request::RequestError,
+    timing::{PEER_REQUEST_TIMEOUT, REPAIR_TIMEOUT},
+};
 
-/// Beyond this, the parents that their children outlive by the fewest slots stay unmatched.
+/// Bounds the parents that wait for a first attempt, and those that wait for a further one.
 const MAX_PENDING_COUNT: usize = 16_384;
 /// Only colluding guarantors repeat a package hash this often.
 const MAX_REPORT_COUNT: usize = 256;
-const CONCURRENT_CHECK_COUNT: usize = 8;
+/// Several slots' parents at full load, since each fetch may wait for a silent holder.
+const CONCURRENT_FETCH_COUNT: usize = 32;
 /// The delay between attempts doubles from one slot.
 const MAX_ATTEMPT_COUNT: u32 = 16;
-/// Checks add at most one part in this many to `repair_requests_per_slot`.
-const REQUEST_RATE_DIVISOR: u32 = 16;
-/// The pairs of a slot and a core whose reports one step of the search after a start reads.
+/// The pairs of a slot and a core whose reports one step of a search reads.
 const CORE_SLOTS_PER_SEARCH_STEP: Slot = 512;
 /// The delay of deletion adds at most one part in this many to disk use.
 const MAX_DELAY_DIVISOR: Slot = 32;
 
 /// Returns the slots for which an expired parent stays, so that a child from its last slot can arrive
-/// and cause a check.
+/// and cause a fetch.
 pub(super) fn get_deletion_delay(parameters: &Parameters) -> Slot {
     parameters.get_settled_slot(0).min(parameters.retention_slots / MAX_DELAY_DIVISOR)
 }
 
-/// The parents of newly stored reports, each with the anchor slot of its newest child.
+/// The parents of newly stored reports.
 #[derive(Default)]
-pub struct NamedParents(Mutex<BTreeMap<WorkPackageHash, Slot>>);
+pub struct NamedParents {
+    /// The anchor slot of each parent's newest child.
+    child_anchor_slots: Mutex<BTreeMap<WorkPackageHash, Slot>>,
+    /// The anchor slots of the reports whose parents must be read from the store.
+    unsearched_anchors: Mutex<Range<Slot>>,
+}
 
 impl NamedParents {
     pub fn add_child(&self, child: &VerifiedGuarantee) {
-        list_parents(child).for_each(|hash| self.add_parent(hash, child.anchor_slot()));
-    }
-
-    fn add_parent(&self, hash: WorkPackageHash, child_anchor_slot: Slot) {
-        let mut parents = self.0.lock();
-        if parents.len() < MAX_PENDING_COUNT {
-            let slot = parents.entry(hash).or_default();
-            *slot = child_anchor_slot.max(*slot);
+        let (report, anchor_slot) = (child.report(), child.anchor_slot());
+        for &hash in report.sr_lookup.keys().chain(report.context.prerequisites.iter()) {
+            let mut slots = self.child_anchor_slots.lock();
+            if slots.len() < MAX_PENDING_COUNT {
+                let slot = slots.entry(hash).or_default();
+                *slot = anchor_slot.max(*slot);
+            } else {
+                self.add_unsearched(anchor_slot..anchor_slot.saturating_add(1));
+            }
         }
     }
+
+    fn add_unsearched(&self, anchors: Range<Slot>) {
+        let mut unsearched = self.unsearched_anchors.lock();
+        *unsearched = match unsearched.is_empty() {
+            true => anchors,
+            false => unsearched.start.min(anchors.start)..unsearched.end.max(anchors.end),
+        };
+    }
+
+    /// Removes up to `slot_count` of the newest unsearched slots, if there is capacity for their parents.
+    fn take_unsearched(&self, slot_count: Slot) -> Option<Range<Slot>> {
+        let has_capacity = self.child_anchor_slots.lock().len() < MAX_PENDING_COUNT / 2;
+        let mut unsearched = self.unsearched_anchors.lock();
+        let start = unsearched.end.saturating_sub(slot_count).max(unsearched.start);
+        (has_capacity && !unsearched.is_empty())
+            .then(|| start..mem::replace(&mut unsearched.end, start))
+    }
 }
 
-fn list_parents(child: &VerifiedGuarantee) -> impl Iterator<Item = WorkPackageHash> {
-    let report = child.report();
-    report.sr_lookup.keys().chain(report.context.prerequisites.iter()).copied()
-}
-
-struct Check {
+#[derive(Clone, Copy)]
+struct PendingParent {
     hash: WorkPackageHash,
-    /// That of the oldest report with `hash`.
-    anchor_slot: Slot,
     child_anchor_slot: Slot,
+    /// This validator's position among the holders.
+    rank: usize,
     attempt_count: u32,
     due_slot: Slot,
 }
 
 impl Catalog {
-    /// Adds the parents of the reports in `anchors` to `parents`, unless they are matched. The roots of
-    /// those may have been saved for an older child, so they are saved again under `saved_anchor_slot`.
-    fn find_unmatched_parents(
+    /// Returns the last anchor slot for which the package with `hash` is kept, and that package. An
+    /// unreadable one counts as absent, so that it is fetched again.
+    pub fn find_parent(&self, hash: WorkPackageHash) -> Option<(Slot, Package)> {
+        let (anchor_slot, encoded) = self.store.parent_packages().find_package(hash.0).ok()??;
+        let package = Package::decode_from_bundle(&encoded).ok()?;
+        (package.hash() == hash).then_some((anchor_slot, package))
+    }
+
+    /// Adds the parents of the readable reports in `anchors` to `parents`. Repair adds the others'.
+    fn add_stored_children(
         &self,
         anchors: Range<Slot>,
         parents: &NamedParents,
-        saved_anchor_slot: Slot,
     ) -> Result<(), RequestError> {
         for entry in self.store.list(anchors, None, None, usize::MAX)? {
-            let Some(record) = self.store.find_at((entry.anchor_slot, entry.report_hash))? else {
-                continue;
-            };
-            for hash in list_parents(&decode_guarantee(&record)?) {
-                let expired_roots = self.store.expired_roots();
-                let roots = Vec::from_iter(expired_roots.find_matched_roots(hash.0)?);
-                if roots.is_empty() {
-                    parents.add_parent(hash, entry.anchor_slot);
-                } else {
-                    expired_roots.add_matched_roots(hash.0, &roots, saved_anchor_slot);
-                }
+            if let Ok(Some(record)) = self.store.find_at((entry.anchor_slot, entry.report_hash)) {
+                parents.add_child(&decode_guarantee(&record)?);
             }
         }
         Ok(())
-    }
-
-    /// Returns a check for each of `parents` that has a readable report.
-    fn plan_checks(&self, parents: BTreeMap<WorkPackageHash, Slot>) -> Vec<Check> {
-        let plan_check = |(hash, child_anchor_slot): (WorkPackageHash, Slot)| {
-            let oldest = self.store.iterate_matches(Key::Package(hash.0), 0).ok()?.next()?.ok()?;
-            let anchor_slot = oldest.entry.anchor_slot;
-            Some(Check { hash, anchor_slot, child_anchor_slot, attempt_count: 0, due_slot: 0 })
-        };
-        parents.into_iter().filter_map(plan_check).collect()
     }
 
     fn find_held_guarantees(
@@ -121,11 +119,8 @@ impl Catalog {
         hash: WorkPackageHash,
     ) -> Result<Vec<VerifiedGuarantee>, RequestError> {
         let mut guarantees = Vec::new();
-        for (index, record) in self.store.iterate_matches(Key::Package(hash.0), 0)?.enumerate() {
+        for record in self.store.iterate_matches(Key::Package(hash.0), 0)?.take(MAX_REPORT_COUNT) {
             let record = record?;
-            if index == MAX_REPORT_COUNT {
-                return Err(Reason::Oversize.into());
-            }
             if record.shard_index().is_some() {
                 guarantees.push(decode_guarantee(&record)?);
             }
@@ -135,113 +130,122 @@ impl Catalog {
 }
 
 impl Synchronizer {
-    pub(super) async fn check_parents(self: Arc<Self>) {
-        let (progress, pacer) = (&self.custody.progress, &Pacer::default());
-        let (mut pending, mut rng) = (Vec::<Check>::new(), self.chain.create_rng("parents"));
-        // An earlier process may have left checks undone, so its reports are searched, newest first.
-        let mut unsearched = self.custody.catalog.store.get_anchor_slots();
-        let step_slots =
-            CORE_SLOTS_PER_SEARCH_STEP.div_ceil(self.chain.parameters().core_count().into());
+    pub(super) async fn keep_parents(self: Arc<Self>) {
+        tokio::join!(biased; self.search_children(), self.fetch_parents());
+    }
+
+    /// Finds the parents that an earlier process, or a backfill beyond `MAX_PENDING_COUNT`, has dropped.
+    async fn search_children(&self) {
+        let (parents, parameters) = (&self.custody.ingest.parents, self.chain.parameters());
+        parents.add_unsearched(self.custody.catalog.store.get_anchor_slots());
+        let step_slots = CORE_SLOTS_PER_SEARCH_STEP.div_ceil(parameters.core_count().into());
+        loop {
+            if let Some(anchors) = parents.take_unsearched(step_slots) {
+                let custody = self.custody.clone();
+                let search =
+                    move || custody.catalog.add_stored_children(anchors, &custody.ingest.parents);
+                if let Err(error) = run_blocking(Pool::Background, search).await {
+                    tracing::debug!(%error, "cannot search the stored reports for parents");
+                }
+            }
+            sleep(parameters.slot_duration() / 2).await;
+        }
+    }
+
+    async fn fetch_parents(&self) {
+        let (mut pending, mut fetches) = (Vec::new(), FuturesUnordered::new());
+        let poll_interval = self.chain.parameters().slot_duration() / 2;
         loop {
             let slot = self.chain.get_current_slot();
-            // A backfill may store a child before its parent.
-            if progress.get_first_synced_anchor(slot) == 0
-                && let parents = { mem::take(&mut *self.custody.ingest.parents.0.lock()) }
-                && !parents.is_empty()
-            {
-                let catalog = self.custody.catalog.clone();
-                let mut checks =
-                    run_blocking(Pool::Background, move || catalog.plan_checks(parents)).await;
-                // All validators have the same checks, and must not ask the same holder at once.
-                checks.shuffle(&mut rng);
-                pending.extend(checks);
-                pending.sort_by_key(|check| {
-                    Reverse(check.child_anchor_slot.saturating_sub(check.anchor_slot))
-                });
-                let mut hashes = BTreeSet::new();
-                pending.retain(|check| hashes.insert(check.hash));
-                pending.truncate(MAX_PENDING_COUNT);
+            self.add_named_parents(&mut pending, slot);
+            let due = pending.extract_if(.., |parent| parent.due_slot <= slot);
+            for parent in due.take(CONCURRENT_FETCH_COUNT - fetches.len()) {
+                fetches.push(async move { (parent, self.keep_parent(parent).await) });
             }
-            let settled_end = progress.get_settled_end();
-            let is_due =
-                |check: &mut Check| check.anchor_slot < settled_end && check.due_slot <= slot;
-            let batch = Vec::from_iter(pending.extract_if(.., is_due).take(CONCURRENT_CHECK_COUNT));
-            if batch.is_empty() && !unsearched.is_empty() {
-                let start = unsearched.end.saturating_sub(step_slots);
-                let (anchors, custody) =
-                    (start..mem::replace(&mut unsearched.end, start), self.custody.clone());
-                let saved_anchor_slot = self.get_oldest_anchor().saturating_add(1);
-                let search = move || {
-                    custody.catalog.find_unmatched_parents(
-                        anchors,
-                        &custody.ingest.parents,
-                        saved_anchor_slot,
-                    )
-                };
-                if let Err(error) = run_blocking(Pool::Background, search).await {
-                    tracing::debug!(%error, "cannot search for unmatched parents");
+            match timeout(poll_interval, fetches.next()).await {
+                Ok(Some((parent, Err(_)))) if parent.attempt_count + 1 < MAX_ATTEMPT_COUNT => {
+                    let attempt_count = parent.attempt_count + 1;
+                    let due_slot = slot.saturating_add(1 << parent.attempt_count);
+                    pending.push(PendingParent { attempt_count, due_slot, ..parent });
                 }
-            }
-            if batch.is_empty() {
-                sleep(self.chain.parameters().slot_duration() / 2).await;
-            }
-            let results =
-                join_all(batch.iter().map(|check| self.check_parent(check.hash, pacer))).await;
-            for (check, result) in batch.into_iter().zip(results) {
-                if result.is_err() && check.attempt_count + 1 < MAX_ATTEMPT_COUNT {
-                    let due_slot = slot.saturating_add(1 << check.attempt_count);
-                    pending.push(Check {
-                        attempt_count: check.attempt_count + 1,
-                        due_slot,
-                        ..check
-                    });
-                }
+                Ok(None) => sleep(poll_interval).await,
+                _ => {}
             }
         }
     }
 
-    /// Saves the roots of the held reports that match the package with `hash`.
-    async fn check_parent(&self, hash: WorkPackageHash, pacer: &Pacer) -> Result<(), RequestError> {
-        let (catalog, parameters) = (self.custody.catalog.clone(), self.chain.parameters());
-        let closure = self.custody.seals.get_closure();
-        let is_unsure = self.custody.seals.is_unsure_of(GuaranteeKey::Package(hash));
+    /// Moves the newly named parents that this validator must keep to `pending`. If that overflows, it
+    /// drops those that have failed most often, since guarantors can name hashes without a package.
+    fn add_named_parents(&self, pending: &mut Vec<PendingParent>, slot: Slot) {
+        let Some(own_index) = self.chain.get_own_index() else { return };
+        let unattempted_count = pending.iter().filter(|parent| parent.attempt_count == 0).count();
+        // A backfill may store a child before its parent.
+        if self.custody.progress.get_first_synced_anchor(slot) > 0
+            || unattempted_count >= MAX_PENDING_COUNT
+        {
+            return;
+        }
+        let named = mem::take(&mut *self.custody.ingest.parents.child_anchor_slots.lock());
+        pending.extend(named.into_iter().filter_map(|(hash, child_anchor_slot)| {
+            let holders = self.chain.parameters().list_parent_holders(hash);
+            let rank = holders.iter().position(|&index| index == own_index)?;
+            Some(PendingParent { hash, child_anchor_slot, rank, attempt_count: 0, due_slot: slot })
+        }));
+        pending.sort_by_key(|parent| parent.attempt_count);
+        pending.truncate(2 * MAX_PENDING_COUNT);
+    }
+
+    async fn keep_parent(&self, parent: PendingParent) -> Result<(), RequestError> {
+        let (catalog, hash) = (self.custody.catalog.clone(), parent.hash);
+        if parent.child_anchor_slot < self.chain.get_deletable_anchor_end() {
+            return Ok(());
+        }
+        let package = match run_blocking(Pool::Short, move || catalog.find_parent(hash)).await {
+            Some((anchor_slot, _)) if anchor_slot >= parent.child_anchor_slot => return Ok(()),
+            Some((_, package)) => package,
+            None => Box::pin(self.fetch_parent(parent)).await?,
+        };
+        // Ascending slots let the store merge its files.
+        let anchor_slot = parent.child_anchor_slot.max(self.chain.get_current_slot());
+        let store = self.custody.catalog.store.clone();
+        let add_package =
+            move || store.parent_packages().add_package(hash.0, package.encoded(), anchor_slot);
+        run_blocking(Pool::Short, add_package).await;
+        Ok(())
+    }
+
+    /// Copies the package from another holder, or else reads it as an importer would. That can cost R
+    /// requests, so a holder leaves it to those of a lower rank at first, unless the parent is expiring.
+    async fn fetch_parent(&self, parent: PendingParent) -> Result<Package, RequestError> {
+        let (catalog, hash) = (self.custody.catalog.clone(), parent.hash);
         let guarantees =
             run_blocking(Pool::Short, move || catalog.find_held_guarantees(hash)).await?;
+        let copy_attempt_count = (parent.rank + 1).ilog2();
+        // Twice the delays between those attempts, since each may also wait for a silent holder.
+        let expiring_end = self.get_oldest_anchor().saturating_add(2 << copy_attempt_count);
+        let is_expiring = guarantees.iter().any(|each| each.anchor_slot() < expiring_end);
         let options = FetchOptions {
             source: Source::Any,
             class: TrafficClass::Background,
-            timeout: REPAIR_TIMEOUT,
+            timeout: PEER_REQUEST_TIMEOUT,
         };
-        let interval = self.get_request_interval() * REQUEST_RATE_DIVISOR;
-        for guarantee in &guarantees {
+        let copy_package = async || {
             self.load.pace_background(1).await;
-            pacer.wait_for_turn(interval).await;
-            let package = self.recovery.fetch_package_header(guarantee, options).await.ok();
-            // A package that exceeds the bundle's first shard costs a request for each of R shards.
-            let shard_count = parameters.recovery_threshold();
-            let shard_len = guarantee.report().package_spec.len as usize / shard_count;
-            if package.as_ref().is_none_or(|package| package.encoded().len() > shard_len) {
-                pacer.add_cost(interval * shard_count as u32);
-            }
-            let Some(package) = package else { continue };
-            let mut roots = Vec::new();
-            for matching in guarantees.iter().filter(|each| is_report_of(&package, each.report())) {
-                // All matching reports have the package's anchor, so no other follows once that is closed.
-                let slot = matching.anchor_slot();
-                if slot >= closure.closed_end || is_unsure {
-                    return Err(Reason::NotSynced.into());
-                }
-                roots.push(matching.segments_root().0);
-            }
-            // A child may be anchored in the next slot.
-            let anchor_slot = self.get_oldest_anchor().saturating_add(1);
-            self.custody.catalog.store.expired_roots().add_matched_roots(
-                hash.0,
-                &roots,
-                anchor_slot,
-            );
-            return Ok(());
+            self.recovery.fetch_parent_package(hash, options).await.ok().flatten()
+        };
+        if !is_expiring && let Some(package) = copy_package().await {
+            return Ok(package);
         }
-        Err(Reason::NotFound.into())
+        if is_expiring || parent.attempt_count >= copy_attempt_count {
+            let options = FetchOptions { timeout: REPAIR_TIMEOUT, ..options };
+            for guarantee in &guarantees {
+                self.load.pace_background(1).await;
+                if let Ok(package) = self.recovery.fetch_package_header(guarantee, options).await {
+                    return Ok(package);
+                }
+            }
+        }
+        let package = if is_expiring { copy_package().await } else { None };
+        Ok(package.ok_or(Reason::NotFound)?)
     }
 }

@@ -18,7 +18,7 @@
 //! | `repair` | Copies or reconstructs them one by one |
 //! | `transfers` | Limits the rate of both |
 //! | `recoverability` | Finds the shards that nobody can supply |
-//! | `parents` | Matches the reports of imported packages with those packages |
+//! | `parents` | Keeps some of the packages whose hashes stored reports name |
 //! | `maintenance` | Flushes, scrubs and expires the store |
 
 use std::sync::Arc;
@@ -61,7 +61,7 @@ impl Synchronizer {
         supervisor.spawn_service("repair", this.clone().repair_shards());
         supervisor.spawn_service("handover", this.clone().copy_from_predecessors());
         supervisor.spawn_service("recoverability", this.clone().poll_holders());
-        supervisor.spawn_service("parents", this.clone().check_parents());
+        supervisor.spawn_service("parents", this.clone().keep_parents());
         supervisor.spawn_service("store maintenance", this.clone().maintain_store());
         this
     }

@@ -35,7 +35,7 @@ impl Reads {
         read.reply(&report).await
     }
 
-    /// Serves CE 247, from the cache or from the bundle's first shard.
+    /// Serves CE 247, from the cache, the bundle's first shard or the kept parents.
     pub async fn serve_package(&self, mut call: Call<'_, GetPackage>) -> Result<(), RequestError> {
         let PackageRequest { package_hash, erasure_root } = call.receive().await?;
         let read = self.start_read(call);
@@ -43,9 +43,14 @@ impl Reads {
             return read.reply(refined.package.encoded()).await;
         }
         let package = read.run_job(move |catalog| {
-            let record = catalog.find_shard(ShardRequest { erasure_root, shard_index: 0 })?;
-            let package = Package::decode_from_bundle(&catalog.read_bundle_shard(&record)?.0).ok();
-            Ok(package.filter(|package| package.hash() == package_hash).ok_or(Reason::NotFound)?)
+            let read_first_shard = || -> Result<Package, RequestError> {
+                let record = catalog.find_shard(ShardRequest { erasure_root, shard_index: 0 })?;
+                let package = Package::decode_from_bundle(&catalog.read_bundle_shard(&record)?.0).ok();
+                Ok(package.filter(|package| package.hash() == package_hash).ok_or(Reason::NotFound)?)
+            };
+            read_first_shard().or_else(|error| {
+                catalog.find_parent(package_hash).map(|(_, package)| package).ok_or(error)
+            })
         });
         let package = package.await?;
         read.reply(package.encoded()).await

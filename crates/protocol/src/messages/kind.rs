@@ -134,7 +134,7 @@ pub const GET_CORE_QUEUE: u8 = 242;
 pub const GET_GUARANTOR_LOAD: u8 = 250;
 /// `-> HoldingsRequest`, `<- Bool`: whether the acceptor holds exactly those shards.
 pub const CONFIRM_HOLDINGS: u8 = 251;
-/// `-> len++[GuaranteeKey]`, `<- len++[len++[Segments-Root]]`: for each key, up to two roots of expired
+/// `-> len++[ExpiredKey]`, `<- len++[len++[Segments-Root]]`: for each key, up to two roots of expired
 /// reports whose shard the acceptor held.
 pub const FIND_EXPIRED_ROOTS: u8 = 253;
 /// `-> [Anchor Slot ++ Work-Package Hash]`, `<- len++[Bool]`: whether the acceptor holds, or held until

@@ -4,7 +4,7 @@ use std::fmt;
 
 use super::ListPosition;
 use crate::{
-    ErasureRoot, ReportGuarantee, RootIdentifier, SegmentTreeRoot, VerifiedGuarantee,
+    CoreIndex, Slot, ErasureRoot, ReportGuarantee, RootIdentifier, SegmentTreeRoot, VerifiedGuarantee,
     WorkPackageHash, WorkReportHash,
     codec::{Decode, Encode},
     hex::to_hex,
@@ -106,6 +106,17 @@ impl From<RootIdentifier> for GuaranteeKey {
             RootIdentifier::Indirect(package_hash) => Self::Package(package_hash),
         }
     }
+}
+
+/// What the roots of expired reports are looked up by.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[allow(missing_docs)]
+pub enum ExpiredKey {
+    /// `core` and `anchor_slot` are the package's own, and select the guarantors that may sign it.
+    #[codec(index = 1)]
+    Package { hash: WorkPackageHash, core: CoreIndex, anchor_slot: Slot },
+    #[codec(index = 2)]
+    SegmentsRoot(SegmentTreeRoot),
 }
 
 /// A validator's answer for one [`GuaranteeKey`].

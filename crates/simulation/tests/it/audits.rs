@@ -72,7 +72,7 @@ fn parent_with_too_few_shards_ends_the_audit_as_incomplete() {
 }
 
 #[test]
-fn expired_dependency_is_verified_only_by_the_roots_of_two_thirds() {
+fn expired_dependency_is_verified_only_if_two_thirds_name_no_other_root() {
     let mut config = ClusterConfig::new(1, 9);
     config.parameters.retention_slots = 16;
     run_with(config, async |cluster| {
@@ -100,7 +100,7 @@ fn expired_dependency_is_verified_only_by_the_roots_of_two_thirds() {
         }
         assert!(!cluster.has_shards(0, &exporters));
         let other_root = SegmentTreeRoot::from([7; 32]);
-        let replies = [vec![], vec![other_root], vec![exporter.exports.root().into(), other_root]];
+        let replies = [vec![other_root], vec![exporter.exports.root().into(), other_root]];
         for (host, roots) in (0..4).zip(replies.into_iter().cycle()) {
             assert_eq!(run_audit().await, []);
             let reply = codec::encode(&vec![roots]);
@@ -320,7 +320,6 @@ fn restart_before_the_check_for_a_second_child_keeps_the_parents_root() {
 }
 
 #[test]
-#[should_panic(expected = "some parents are unverified")]
 fn expired_parents_beyond_the_matching_rate_are_verified() {
     let mut config = ClusterConfig::new(1, 9);
     config.parameters.retention_slots = 40;
@@ -338,4 +337,51 @@ fn expired_parents_beyond_the_matching_rate_are_verified() {
             cluster.create_client().audit(receipt.guarantee(), Arc::new(BuiltinRefiner)).await;
         assert_eq!(audit.unwrap().unverified_dependencies, [], "some parents are unverified");
     });
+}
+
+/// Audits a child with one parent by hash and one by root, after both were deleted and
+/// `refill_count` of `validator_count` validators have lost their disks in turn.
+fn check_audit_after_refills(validator_count: u16, refill_count: u16) {
+    let mut config = ClusterConfig::new(1, validator_count);
+    config.parameters.retention_slots = 100;
+    run_with(config, async |cluster| {
+        let parents = [certify_small(cluster, 0).await, certify_small(cluster, 0).await];
+        cluster.wait_slots(90).await;
+        let (hash, root) = (parents[0].hash(), SegmentTreeRoot::from(parents[1].exports.root()));
+        let child = cluster.prepare(1, PackageBuilder::compute(1).import(hash, 0).import(root, 0));
+        let receipt = certify(cluster, &child).await;
+        cluster.wait_slots(30).await;
+        assert!(!cluster.has_shards(0, &parents));
+        for host in 0..refill_count {
+            cluster.kill([host]);
+            cluster.wipe_disk(host);
+            cluster.restart([host]).await;
+            cluster.wait_slots(5).await;
+        }
+        cluster.wait_slots(10).await;
+        let audit =
+            cluster.create_client().audit(receipt.guarantee(), Arc::new(BuiltinRefiner)).await;
+        assert_eq!(audit.unwrap().unverified_dependencies, [], "some parents are unverified");
+
+        // The refilled holders have copied the package, and no other validator has fetched it.
+        let holders = cluster.parameters().list_parent_holders(hash);
+        let (endpoint, request) =
+            (cluster.impersonate(validator_count - 1), codec::encode(&(hash, [0_u8; 32])));
+        for host in 0..refill_count {
+            let reply = exchange(&endpoint, host, kind::GET_PACKAGE, &[&request]).await;
+            assert_eq!(reply.is_ok(), holders.contains(&host), "host {host}");
+        }
+    });
+}
+
+#[test]
+fn expired_parents_are_verified_after_refills_of_over_a_third() {
+    check_audit_after_refills(9, 5);
+    check_audit_after_refills(21, 8);
+}
+
+#[test]
+#[should_panic(expected = "some parents are unverified")]
+fn expired_parents_are_verified_after_refills_of_two_thirds() {
+    check_audit_after_refills(9, 6);
 }

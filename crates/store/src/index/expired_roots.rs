@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use bytes::Buf;
+use bytes::{Buf, BufMut};
 use itertools::Itertools;
 use parking_lot::Mutex;
 
@@ -24,7 +24,7 @@ const FOOTER_LEN: usize = 16;
 const MAX_MERGED_ROW_COUNT: u64 = 24 << 20;
 /// The rows that wait in memory for a full disk take at most 160 MiB, and one section's more.
 const MAX_UNSAVED_ROW_COUNT: usize = 4 << 20;
-/// The section number in the name of a file of matched roots.
+/// The section number in the name of a file whose rows come from no section.
 const NO_SECTION: u32 = u32::MAX;
 
 type Row = [u8; ROW_LEN];
@@ -37,6 +37,7 @@ struct RootsFile {
 /// The package hashes and segments roots of the shards that expiry has deleted.
 pub struct ExpiredRoots {
     sections: Arc<Sections>,
+    name_prefix: &'static str,
     /// Only files whose anchors are in the same span of this many slots are merged.
     span_slots: u32,
     /// The readable files, by name. The others count as lost.
@@ -49,8 +50,16 @@ pub struct ExpiredRoots {
 
 impl ExpiredRoots {
     pub(crate) fn open(sections: Arc<Sections>, span_slots: u32) -> Self {
+        Self::open_with_prefix(sections, span_slots, NAME_PREFIX)
+    }
+
+    pub(super) fn open_with_prefix(
+        sections: Arc<Sections>,
+        span_slots: u32,
+        name_prefix: &'static str,
+    ) -> Self {
         let (files, unsaved_rows, saved_counts) = Default::default();
-        let roots = Self { sections, span_slots, files, unsaved_rows, saved_counts };
+        let roots = Self { sections, name_prefix, span_slots, files, unsaved_rows, saved_counts };
         // Every later call tries again, and returns the error.
         let _ = roots.remove_before(0);
         roots
@@ -69,7 +78,7 @@ impl ExpiredRoots {
                 let read = self.read_rows(section, totals.max_anchor_slot).map(|rows| {
                     let mut unsaved_rows = self.unsaved_rows.lock();
                     if count_rows(&unsaved_rows) < MAX_UNSAVED_ROW_COUNT {
-                        unsaved_rows.insert(format_name(section, totals.max_anchor_slot), rows);
+                        unsaved_rows.insert(self.format_name(section, totals.max_anchor_slot), rows);
                         saved_counts.insert(section, totals.record_count);
                     }
                 });
@@ -79,13 +88,13 @@ impl ExpiredRoots {
         result.and_then(|()| self.write_unsaved_rows())
     }
 
-    fn write_unsaved_rows(&self) -> Result<(), Error> {
+    pub(super) fn write_unsaved_rows(&self) -> Result<(), Error> {
         let unsaved_rows = self.unsaved_rows.lock().clone();
         let mut result = Ok(());
         for (name, rows) in unsaved_rows {
             let write = self.write_rows(&name, &rows);
             if write.is_ok() {
-                // `add_matched_roots` may have replaced the entry meanwhile.
+                // `add_values` may have replaced the entry meanwhile.
                 self.unsaved_rows.lock().retain(|_, other| !Arc::ptr_eq(other, &rows));
             }
             result = result.and(write);
@@ -98,7 +107,7 @@ impl ExpiredRoots {
         let _writing = self.saved_counts.lock();
         let max_anchor_slot = anchor_slot_end.saturating_sub(1);
         self.write_rows(
-            &format_name(section, max_anchor_slot),
+            &self.format_name(section, max_anchor_slot),
             &self.read_rows(section, max_anchor_slot)?,
         )
     }
@@ -107,9 +116,9 @@ impl ExpiredRoots {
     /// could not be read so far.
     pub fn remove_before(&self, anchor_slot_end: u32) -> Result<(), Error> {
         let _writing = self.saved_counts.lock();
-        self.unsaved_rows.lock().retain(|name, _| parse_anchor_slot(name) >= Some(anchor_slot_end));
+        self.unsaved_rows.lock().retain(|name, _| self.parse_anchor_slot(name) >= Some(anchor_slot_end));
         for name in self.sections.directory.list(STATE)? {
-            let Some(anchor_slot) = parse_anchor_slot(&name) else { continue };
+            let Some(anchor_slot) = self.parse_anchor_slot(&name) else { continue };
             if anchor_slot < anchor_slot_end {
                 self.remove_file(&name)?;
             } else if !name.ends_with('~') && !self.files.lock().contains_key(&name) {
@@ -119,25 +128,50 @@ impl ExpiredRoots {
         Ok(())
     }
 
-    /// Records the `roots` of the reports that match the package with `package_hash`, for as long as the
-    /// roots of `anchor_slot`. It does no I/O: the next [`Self::save_expiring`] writes them.
-    pub fn add_matched_roots(&self, package_hash: Hash, roots: &[Hash], anchor_slot: u32) {
-        let added = roots.iter().map(|&root| self.encode_row(to_matched_key(package_hash), root));
+    /// Adds a row for `key` and each of `values` to the file of `anchor_slot`. It does no I/O.
+    pub(super) fn add_values(&self, key: Key, values: impl Iterator<Item = Hash>, anchor_slot: u32) {
+        let added = values.map(|value| self.encode_row(key, value));
         let mut unsaved_rows = self.unsaved_rows.lock();
         if count_rows(&unsaved_rows) < MAX_UNSAVED_ROW_COUNT {
             // One name holds them all, so that a full disk is not asked for a file per slot.
-            let is_matched =
-                |name: &String, _: &mut _| name.ends_with(&format!("-{NO_SECTION:08x}"));
-            let old_rows =
-                unsaved_rows.extract_if(.., is_matched).flat_map(|(_, rows)| rows.to_vec());
-            let rows = old_rows.chain(added).sorted().dedup().collect();
-            unsaved_rows.insert(format_name(NO_SECTION, anchor_slot), rows);
+            let (old_name, old_rows) = unsaved_rows.pop_last().unwrap_or_default();
+            let rows = old_rows.iter().copied().merge(added.sorted()).dedup().collect();
+            unsaved_rows.insert(old_name.max(self.format_name(NO_SECTION, anchor_slot)), rows);
         }
     }
 
-    /// Returns up to two of the roots that [`Self::add_matched_roots`] has recorded for `package_hash`.
-    pub fn find_matched_roots(&self, package_hash: Hash) -> Result<BTreeSet<Hash>, Error> {
-        Ok(self.find_roots(&[to_matched_key(package_hash)])?.remove(0))
+    /// Returns the ascending values of `key` in the newest file that has any, and that file's anchor slot.
+    pub(super) fn read_newest_values(&self, key: Key) -> Result<Option<(u32, Vec<Hash>)>, Error> {
+        let (unsaved_rows, files) = (self.unsaved_rows.lock().clone(), self.files.lock().clone());
+        let [first, last] = [0, 0xff].map(|fill| self.encode_row(key, [fill; 32]));
+        let unsaved = unsaved_rows.iter().map(|(name, rows)| {
+            (name, Ok(select_rows(rows, first, last).collect()))
+        });
+        let saved =
+            files.iter().map(|(name, file)| (name, file.table.iterate(first, last).collect()));
+        let mut result = Ok(None);
+        for (name, rows) in saved.chain(unsaved).rev() {
+            let rows: Result<Vec<Row>, Error> = rows;
+            match rows {
+                Ok(rows) if rows.is_empty() => {}
+                Ok(rows) => {
+                    let values = rows.into_iter().dedup().map(get_value).collect();
+                    return Ok(self.parse_anchor_slot(name).zip(Some(values)));
+                }
+                Err(error) => result = Err(error),
+            }
+        }
+        result
+    }
+
+    /// Returns up to two distinct roots of the reports with `package_hash`, `core` and `anchor_slot`.
+    pub fn find_matching_roots(
+        &self,
+        package_hash: Hash,
+        core: u16,
+        anchor_slot: u32,
+    ) -> Result<BTreeSet<Hash>, Error> {
+        Ok(self.find_roots(&[self.to_matching_key(package_hash, core, anchor_slot)])?.remove(0))
     }
 
     /// Returns up to two distinct roots for each of `keys`, which are package hashes or roots.
@@ -167,13 +201,8 @@ impl ExpiredRoots {
             let rows = file.table.iterate(first, last);
             rows.dedup_by(|a, b| matches!((a, b), (Ok(a), Ok(b)) if a == b)).take(2)
         });
-        let unsaved = unsaved_rows.iter().flat_map(|rows| {
-            let start = rows.partition_point(|row| *row < first);
-            rows[start..].iter().copied().take_while(|row| *row <= last).take(2)
-        });
-        rows.chain(unsaved.map(Ok))
-            .map_ok(|row| *row.last_chunk().expect("a row ends with its value"))
-            .collect()
+        let unsaved = unsaved_rows.iter().flat_map(|rows| select_rows(rows, first, last));
+        rows.chain(unsaved.map(Ok)).map_ok(get_value).collect()
     }
 
     /// Returns the sorted rows of the shards in `section` that are anchored up to `max_anchor_slot`.
@@ -186,6 +215,9 @@ impl ExpiredRoots {
             if record.shard_index().is_some() && record.entry.anchor_slot <= max_anchor_slot {
                 let mut dated_root = root;
                 dated_root[..4].copy_from_slice(&(!record.entry.anchor_slot).to_be_bytes());
+                let matching_key =
+                    self.to_matching_key(package_hash, record.entry.core, record.entry.anchor_slot);
+                rows.insert(self.encode_row(matching_key, root));
                 rows.insert(self.encode_row(Key::Package(package_hash), root));
                 rows.insert(self.encode_row(Key::SegmentsRoot(root), dated_root));
             }
@@ -197,7 +229,7 @@ impl ExpiredRoots {
     /// Writes the sorted `rows` to the file `name`, together with those of the preceding files that are
     /// not much larger. That keeps the number of files logarithmic.
     fn write_rows(&self, name: &str, rows: &[Row]) -> Result<(), Error> {
-        let get_span = |name: &str| parse_anchor_slot(name).map(|slot| slot / self.span_slots);
+        let get_span = |name: &str| self.parse_anchor_slot(name).map(|slot| slot / self.span_slots);
         let (mut merged, mut row_count) = (self.files.lock().clone(), rows.len() as u64);
         merged.retain(|other, _| other.as_str() <= name && get_span(other) == get_span(name));
         let merged = Vec::from_iter(merged.into_iter().rev().take_while(|(other, file)| {
@@ -244,6 +276,25 @@ impl ExpiredRoots {
         row
     }
 
+    /// The files have no report hashes, so that kind of key is free. The fingerprint's salt keeps
+    /// guarantors from choosing a hash whose key collides.
+    fn to_matching_key(&self, package_hash: Hash, core: u16, anchor_slot: u32) -> Key {
+        let mut key = [0; 32];
+        let mut fields = &mut key[..];
+        fields.put_u64(Key::Package(package_hash).compute_fingerprint(self.sections.salt));
+        fields.put_u16(core);
+        fields.put_u32(anchor_slot);
+        Key::Report(key)
+    }
+
+    fn format_name(&self, section: u32, max_anchor_slot: u32) -> String {
+        format!("{}{max_anchor_slot:08x}-{section:08x}", self.name_prefix)
+    }
+
+    fn parse_anchor_slot(&self, name: &str) -> Option<u32> {
+        u32::from_str_radix(name.strip_prefix(self.name_prefix)?.split_once('-')?.0, 16).ok()
+    }
+
     fn encode_footer(&self, name: &str, row_count: u64) -> Vec<u8> {
         let checksum = compute_checksum(self.compute_seed(name), &row_count.to_be_bytes());
         [row_count, checksum].map(u64::to_be_bytes).concat()
@@ -261,19 +312,15 @@ impl RootsFile {
     }
 }
 
-/// The files have no report hashes, so that kind of key is free for matched packages.
-fn to_matched_key(package_hash: Hash) -> Key {
-    Key::Report(package_hash)
+fn select_rows(rows: &[Row], first: Row, last: Row) -> impl Iterator<Item = Row> {
+    let start = rows.partition_point(|row| *row < first);
+    rows[start..].iter().copied().take_while(move |row| *row <= last)
+}
+
+fn get_value(row: Row) -> Hash {
+    *row.last_chunk().expect("a row ends with its value")
 }
 
 fn count_rows(rows_by_name: &BTreeMap<String, Arc<[Row]>>) -> usize {
     rows_by_name.values().map(|rows| rows.len()).sum()
-}
-
-fn format_name(section: u32, max_anchor_slot: u32) -> String {
-    format!("{NAME_PREFIX}{max_anchor_slot:08x}-{section:08x}")
-}
-
-fn parse_anchor_slot(name: &str) -> Option<u32> {
-    u32::from_str_radix(name.strip_prefix(NAME_PREFIX)?.split_once('-')?.0, 16).ok()
 }

@@ -4,6 +4,7 @@
 //! rebuilt one at a time. Readers lock only to copy memtable rows and the list of runs.
 
 mod expired_roots;
+mod parent_packages;
 mod maintenance;
 mod memtable;
 mod rows;
@@ -19,6 +20,7 @@ use itertools::{Either, Itertools};
 use parking_lot::{Mutex, RwLock};
 
 pub use self::expired_roots::ExpiredRoots;
+pub use self::parent_packages::ParentPackages;
 use self::memtable::Memtable;
 use self::rows::SLOT_ROW_LEN;
 pub use self::rows::{KeyRow, SlotRow};

@@ -25,7 +25,7 @@ use self::write::Writer;
 use crate::directory::{Directory, SECTIONS};
 use crate::file_system::{Monitored, PinnedPaths, WriteFailures};
 use crate::identity::Header;
-use crate::index::{ExpiredRoots, Index};
+use crate::index::{ExpiredRoots, Index, ParentPackages};
 use crate::sections::{SectionTotals, Sections};
 use crate::{Error, FileSystem, SigningLog, StateFiles, Stats, StoreConfig, Tuning};
 
@@ -38,6 +38,7 @@ pub struct Store {
     sections: Arc<Sections>,
     index: Index,
     expired_roots: ExpiredRoots,
+    parent_packages: ParentPackages,
     section_slots: u32,
     section_bytes: u32,
     direct_record_bytes: usize,
@@ -92,6 +93,7 @@ impl Store {
         let store = Self {
             header,
             expired_roots: ExpiredRoots::open(sections.clone(), section_slots),
+            parent_packages: ParentPackages::open(sections.clone(), section_slots),
             sections,
             index,
             section_slots,
@@ -225,6 +227,11 @@ impl Store {
     /// Returns the segments roots of deleted records.
     pub fn expired_roots(&self) -> &ExpiredRoots {
         &self.expired_roots
+    }
+
+    /// Returns the packages that outlive their records.
+    pub fn parent_packages(&self) -> &ParentPackages {
+        &self.parent_packages
     }
 
     /// Returns the history of signed reports.

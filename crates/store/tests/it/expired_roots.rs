@@ -77,3 +77,31 @@ fn roots_that_a_full_disk_refuses_are_served_and_saved_later() {
     disk.crash();
     assert_roots(&open_store(&disk));
 }
+
+#[test]
+fn parent_packages_survive_a_full_disk_merges_and_power_losses_until_they_are_removed() {
+    let disk = MemoryFileSystem::new(1);
+    let build_package =
+        |slot: u32| Vec::from_iter((0..slot * slot * 500 + slot).map(|offset| (offset / 97) as u8));
+    for slot in 0..20 {
+        let store = open_store(&disk);
+        let packages = store.parent_packages();
+        packages.add_package([slot as u8; 32], &build_package(slot), slot);
+        // Each further child extends the retention of this one.
+        packages.add_package([99; 32], &build_package(1), slot);
+        disk.set_fault(Some(Fault { kind: FaultKind::NoSpace, after_operations: 0 }));
+        packages.maintain(0).unwrap_err();
+        disk.set_fault(None);
+        assert_eq!(packages.find_package([99; 32]).unwrap(), Some((slot, build_package(1))));
+        packages.maintain(0).unwrap();
+        disk.crash();
+    }
+    let store = open_store(&disk);
+    store.parent_packages().maintain(10).unwrap();
+    let find_package = |byte| store.parent_packages().find_package([byte; 32]).unwrap();
+    assert_eq!(find_package(99), Some((19, build_package(1))));
+    for slot in 0..20 {
+        let encoded = find_package(slot as u8).map(|(_, encoded)| encoded);
+        assert!(encoded == (slot >= 10).then(|| build_package(slot)), "slot {slot}");
+    }
+}

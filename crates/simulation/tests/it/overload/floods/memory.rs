@@ -66,7 +66,7 @@ impl Target {
             kind::GET_SEGMENTS => (guarantee.segments_root(), vec![0_u16; 250]).encode(),
             kind::GET_PACKAGE => (package.hash(), guarantee.erasure_root()).encode(),
             kind::FIND_GUARANTEES => key.encode(),
-            kind::FIND_EXPIRED_ROOTS => vec![key].encode(),
+            kind::FIND_EXPIRED_ROOTS => vec![(key, core, package.signed.anchor_slot)].encode(),
             kind::SURVEY_KEY => (key, ListPosition::from_slot(0)).encode(),
             kind::LIST_GUARANTEES => {
                 ListRequest { first_slot: 0, end_slot: 100, core: None, after: None }.encode()
