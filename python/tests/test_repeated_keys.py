@@ -10,8 +10,10 @@ from unittest.mock import patch
 
 import pytest
 from harness import Deployment, run_cli, write_desired_state
+from test_programs import load_program
 
 from coreguard import SEGMENT_SIZE, Client, Cursor, Guarantee, Import, Report, UnavailableError
+from coreguard.bundle import fetch_bundle, verify_bundle
 from coreguard.codec import decode_exact, encode_compact, encode_int, encode_list
 from coreguard.crypto import compute_hash
 from coreguard.failover import wait_for_signable_slot
@@ -312,10 +314,17 @@ async def test_rpc_status_subscription_reports_a_lasting_dispute(devnet, report)
             assert b"signed different reports" in await reader.readuntil(b"}")
 
 
-@pytest.mark.parametrize("fault", ["false_mapping", "withheld_bundle"])
+@pytest.mark.parametrize(
+    ("fault", "ancestor_count"),
+    [("false_mapping", 1), ("withheld_bundle", 1), ("false_mapping", 12)],
+)
 async def test_report_with_proven_mappings_wins_over_an_unrefuted_one(
-    devnet, client, report, fault
+    devnet, client, report, fault, ancestor_count
 ):
+    for _ in range(1, ancestor_count):
+        imports = [Import(report.package_hash, 0, True)]
+        package = devnet.build_package(CORE, b"ancestor", imports=imports)
+        report = (await client.submit_package(package)).report
     package = devnet.build_package(CORE, b"child", imports=[Import(report.package_hash, 0, True)])
     child = (await client.submit_package(package)).report
     forged = sign_false_report(devnet, child, mappings=((report.package_hash, bytes(32)),))
@@ -330,3 +339,24 @@ async def test_report_with_proven_mappings_wins_over_an_unrefuted_one(
 
     with patch("coreguard.search.check_reproduced", check_report):
         assert (await client.find_guarantee(package.hash)).report == child
+
+
+@pytest.mark.xfail(raises=UnavailableError, strict=True, reason="Python runs no PVM program")
+async def test_dispute_over_a_pvm_result_is_resolved(devnet, client):
+    package = devnet.build_package(CORE, b"", program=load_program("hello", payload=b"dispute"))
+    report = (await client.submit_package(package, report_check=False)).report
+    forged = sign_false_report(devnet, report)
+    await push_shards(devnet, [forged])
+
+    async def fetch_valid_bundle(peers, holders, _):
+        """`push_shards` sends only uniform shards, so this supplies the false report's bundle."""
+        return await fetch_bundle(peers, holders, report)
+
+    def verify_valid_bundle(network, _, encoding):
+        return verify_bundle(network, report, encoding)
+
+    with (
+        patch("coreguard.refutation.fetch_bundle", fetch_valid_bundle),
+        patch("coreguard.refutation.verify_bundle", verify_valid_bundle),
+    ):
+        assert (await client.find_guarantee(package.hash)).report == report

@@ -26,7 +26,8 @@ impl Client {
         let min_holder_count = self.parameters().confirmation_threshold();
         for batch in keys.chunks(MAX_EXPIRED_KEYS) {
             let epoch = self.fetch_confirmed_epoch().await?;
-            let fetches = Vec::from_iter(batch.iter().map(|&key| self.fetch_expired_key(key).boxed()));
+            let fetches =
+                Vec::from_iter(batch.iter().map(|&key| self.fetch_expired_key(key).boxed()));
             let expired_keys = try_join_all(fetches).await?;
             // An empty request still tells an outage from a package that nobody has kept.
             let (batch, request): (Vec<_>, Vec<_>) = (batch.iter().zip(expired_keys))
@@ -61,7 +62,9 @@ impl Client {
                         }
                     }
                 }
-                Decision::stop_if(actual >= required && batch.iter().all(|key| confirmed.contains_key(key)))
+                Decision::stop_if(
+                    actual >= required && batch.iter().all(|key| confirmed.contains_key(key)),
+                )
             };
             Fanout::all(requests).run(add_reply).await;
             if actual < required {
@@ -78,8 +81,11 @@ impl Client {
             GuaranteeKey::SegmentsRoot(root) => return Ok(Some(ExpiredKey::SegmentsRoot(root))),
             GuaranteeKey::Report(_) => return Ok(None),
         };
-        let options =
-            FetchOptions { source: Source::Any, class: TrafficClass::Reads, timeout: 2 * REQUEST_TIMEOUT };
+        let options = FetchOptions {
+            source: Source::Any,
+            class: TrafficClass::Reads,
+            timeout: 2 * REQUEST_TIMEOUT,
+        };
         let package = self.recovery.fetch_parent_package(hash, options).await?;
         Ok(package.and_then(|package| {
             let core = BuilderAuthorizer::parse(package.contents()).ok()?.core;

@@ -9,8 +9,8 @@ use coreguard_coding::Code;
 use jam_types::{MAX_CORE_COUNT, MIN_VAL_COUNT, ProtocolParameters, VALS_PER_CORE};
 use serde::{Deserialize, Serialize};
 
-use crate::{WorkPackageHash, 
-    CoreIndex, EpochIndex, Slot, ValIndex,
+use crate::{
+    CoreIndex, EpochIndex, Slot, ValIndex, WorkPackageHash,
     codec::{Decode, Encode},
 };
 

@@ -1,7 +1,7 @@
 //! Decides between several reports of one package, which only refine can tell apart.
 
 use std::{
-    collections::{BTreeSet, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
 };
 
@@ -18,7 +18,7 @@ use crate::{
     Error, FetchOptions, Recovery, Source, conflicts::race_candidates, guarantees::CONFLICT_TIMEOUT,
 };
 
-/// Guarantors can dispute a chain of any length, and each of its packages costs a refine.
+/// A longer chain can take the whole timeout, so it is refined only after all the disputed reports.
 const MAX_ANCESTOR_COUNT: usize = 8;
 const MAX_VERDICT_COUNT: usize = 1_024;
 const FETCH_OPTIONS: FetchOptions =
@@ -58,7 +58,16 @@ impl Recovery {
                 }
                 unrefuted.extend((verdict != Some(false)).then_some((guarantee, verdict)));
             }
-            if let [(guarantee, Some(true))] = unrefuted[..] { Some(guarantee) } else { None }
+            remaining_count = usize::MAX;
+            for &(guarantee, verdict) in &unrefuted {
+                if verdict == Some(true)
+                    && (unrefuted.len() == 1
+                        || self.prove_mappings(guarantee, refiner, &mut remaining_count).await)
+                {
+                    return Some(guarantee);
+                }
+            }
+            None
         };
         async move { timeout(4 * CONFLICT_TIMEOUT, select).await.ok()?.cloned() }.boxed()
     }
@@ -106,24 +115,40 @@ impl Recovery {
         remaining_count: &'a mut usize,
     ) -> BoxFuture<'a, bool> {
         Box::pin(async move {
-            'mappings: for &(hash, root) in guarantee.report().sr_lookup.iter() {
+            // Each entry has a mapping, and the reproduced reports that may still prove it.
+            let (mut stack, mut proofs) = (vec![(None, vec![guarantee.clone()])], BTreeMap::new());
+            while let Some((mapping, reports)) = stack.last_mut() {
+                let Some(report) = reports.last() else {
+                    stack.pop();
+                    continue;
+                };
+                let unproven = (report.report().sr_lookup.iter().copied())
+                    .find(|each| proofs.get(each) != Some(&true));
+                let Some((hash, root)) = unproven else {
+                    let Some(mapping) = *mapping else { return true };
+                    proofs.insert(mapping, true);
+                    stack.pop();
+                    continue;
+                };
+                if proofs.insert((hash, root), false).is_some() {
+                    reports.pop();
+                    continue;
+                }
                 let keys = [GuaranteeKey::Package(hash)];
                 let found = self.find_guarantees(&keys, TrafficClass::Reads).await;
-                let parents = found.unwrap_or_default().concat();
+                let (parents, mut reproduced) = (found.unwrap_or_default().concat(), Vec::new());
                 for parent in &parents {
                     if parent.segments_root() != root || *remaining_count == 0 {
                         continue;
                     }
                     *remaining_count -= 1;
-                    if self.check_reproduced(parent, &parents, refiner).await == Some(true)
-                        && self.prove_mappings(parent, refiner, remaining_count).await
-                    {
-                        continue 'mappings;
+                    if self.check_reproduced(parent, &parents, refiner).await == Some(true) {
+                        reproduced.push(parent.clone());
                     }
                 }
-                return false;
+                stack.push((Some((hash, root)), reproduced));
             }
-            true
+            false
         })
     }
 

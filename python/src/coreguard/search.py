@@ -4,6 +4,7 @@ A quorum holds a certified report. With at most a third of the validators faulty
 therefore list it, and any two thirds include one of those. See "Repeated keys" in docs/protocol.md.
 """
 
+import asyncio
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import aclosing, suppress
 from functools import partial
@@ -22,13 +23,14 @@ from .report import Position, Report
 from .survey import Survey
 from .transport import Connection
 
-# Guarantors can dispute a chain of any length, and each of its packages costs a refine.
-# This covers 8 ancestors, and the lookup that refutes one false mapping.
-_MAX_ANCESTOR_COUNT = 9
+# Guarantors can dispute each package of a chain, and each such dispute nests a further search.
+_MAX_DISPUTE_COUNT = 10
+# Ends the refining of a long chain of ancestors.
+_ANCESTORS_TIMEOUT_SECS = 240
 
 
 async def find_guarantee(peers: Peers, package_hash: bytes) -> Guarantee:
-    return await _search_guarantee(peers, package_hash, iter(range(_MAX_ANCESTOR_COUNT)))
+    return await _search_guarantee(peers, package_hash, iter(range(_MAX_DISPUTE_COUNT)))
 
 
 async def _search_guarantee(peers: Peers, package_hash: bytes, permits: Iterator[int]) -> Guarantee:
@@ -109,6 +111,8 @@ async def _resolve_dispute(
     peers: Peers, guarantees: Sequence[Guarantee], permits: Iterator[int]
 ) -> Guarantee:
     """Returns the only unrefuted one, or one that is reproduced and has proven mappings."""
+    if next(permits, None) is None:
+        raise UnavailableError(f"over {_MAX_DISPUTE_COUNT} packages of its chain are disputed")
     unrefuted = []
     for guarantee in guarantees:
         is_reproduced = None
@@ -128,21 +132,20 @@ async def _resolve_dispute(
 
 
 async def _prove_mappings(peers: Peers, report: Report, permits: Iterator[int]) -> bool:
-    """Refines every ancestor by hash, each of which takes one of `permits`.
+    """Refines every ancestor by hash. Each disputed one takes one of `permits`.
 
     A sole report of one proves nothing, since the correct one may never have been certified.
     """
-    for package_hash, root in report.mappings:
-        if next(permits, None) is None:
-            return False
+    loop, pending, visited = asyncio.get_running_loop(), list(report.mappings), set(report.mappings)
+    deadline = loop.time() + _ANCESTORS_TIMEOUT_SECS
+    while pending and loop.time() < deadline:
+        package_hash, root = pending.pop(0)
         parent = (await _search_guarantee(peers, package_hash, permits)).report
-        if not (
-            parent.segments_root == root
-            and await check_reproduced(peers, parent)
-            and await _prove_mappings(peers, parent, permits)
-        ):
+        if parent.segments_root != root or not await check_reproduced(peers, parent):
             return False
-    return True
+        pending += set(parent.mappings) - visited
+        visited.update(parent.mappings)
+    return not pending
 
 
 class _ReportSelector:

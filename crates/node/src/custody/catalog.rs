@@ -6,13 +6,13 @@ use bytes::Bytes;
 use coreguard_coding::{Shard, ShardDigest};
 use coreguard_protocol::{
     CoreIndex, Reason, SegmentTreeRoot, Slot, VerifiedGuarantee, WorkPackageHash, WorkReportHash,
-    messages::{ExpiredKey, 
-        GuaranteeKey, HoldingsRequest, ListPosition, ListRequest, MAX_GUARANTEES_PER_KEY,
-        MAX_HOLDINGS, MAX_LISTED_GUARANTEES, MAX_REQUESTED_POSITIONS, SealScope,
-        SegmentShardsRequest, ShardRequest, SurveyRequest,
+    messages::{
+        ExpiredKey, GuaranteeKey, HoldingsRequest, ListPosition, ListRequest,
+        MAX_GUARANTEES_PER_KEY, MAX_HOLDINGS, MAX_LISTED_GUARANTEES, MAX_REQUESTED_POSITIONS,
+        SealScope, SegmentShardsRequest, ShardRequest, SurveyRequest,
     },
 };
-use coreguard_store::{Hash, Key, Position, ShardData, Store, StoredRecord, Summary};
+use coreguard_store::{Key, Position, ShardData, Store, StoredRecord, Summary};
 
 use super::record::{AssurableShard, VerifiedShard, decode_guarantee, decode_proof};
 use crate::request::RequestError;
@@ -64,7 +64,8 @@ impl Catalog {
             };
             let mut roots = BTreeSet::new();
             // Records come first, because their roots are saved before they are deleted.
-            for (index, record) in self.store.iterate_matches(store_key, anchors.start)?.enumerate() {
+            for (index, record) in self.store.iterate_matches(store_key, anchors.start)?.enumerate()
+            {
                 let record = record?;
                 if record.entry.anchor_slot >= anchors.end {
                     break;

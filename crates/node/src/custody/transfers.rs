@@ -44,11 +44,6 @@ impl Transfers {
 pub struct Pacer(Mutex<RateLimiter>);
 
 impl Pacer {
-    /// Delays later operations by `cost`.
-    pub fn add_cost(&self, cost: Duration) {
-        self.0.lock().reserve(Instant::now(), cost);
-    }
-
     pub async fn wait_for_turn(&self, cost: Duration) {
         let start = self.0.lock().reserve(Instant::now(), cost);
         sleep_until(start).await;

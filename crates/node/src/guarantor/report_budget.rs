@@ -5,7 +5,8 @@
 //!
 //! Part of the budget is reserved: for each anchor slot, one package of each of up to
 //! `CORE_BUILDER_CAPACITY` builders. A reservation that is unused when its anchor stops being recent
-//! joins the unreserved part, which all other packages share.
+//! serves any package of its builder for one slot. Then it joins the unreserved part, which all
+//! other packages share.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -24,7 +25,7 @@ pub struct ReportBudget {
     repeated_count: usize,
     /// It never decreases, so that a clock step cannot restore a released reservation.
     current_slot: Slot,
-    /// The builders that have used a reservation, for each recent anchor slot.
+    /// The builders that have used a reservation, for each anchor slot that still has some.
     reserved_builders: BTreeMap<Slot, BTreeSet<Public>>,
     /// The unreserved packages that this validator has admitted as their lead in `current_slot`.
     led_count: usize,
@@ -67,12 +68,13 @@ impl ReportBudget {
     pub fn check(&mut self, request: BudgetRequest, current_slot: Slot) -> Option<Allocation> {
         if current_slot > self.current_slot {
             (self.current_slot, self.led_count) = (current_slot, 0);
-            self.reserved_builders = self.reserved_builders.split_off(&(current_slot - 1));
+            self.reserved_builders =
+                self.reserved_builders.split_off(&self.get_reserved_anchors().start);
         }
         if self.admitted_hashes.contains(&request.package_hash) {
             return Some(Allocation::Existing);
         }
-        if self.has_reservation(request) {
+        if self.find_reservation(request).is_some() {
             return Some(Allocation::Reserved);
         }
         // The other two leads may be admitting as many at this moment, and this one must accept their shares.
@@ -88,8 +90,9 @@ impl ReportBudget {
         self.admitted_hashes.insert(request.package_hash);
         match allocation {
             Allocation::Reserved => {
-                (self.reserved_builders.entry(request.anchor_slot).or_default())
-                    .insert(request.builder);
+                if let Some(slot) = self.find_reservation(request) {
+                    self.reserved_builders.entry(slot).or_default().insert(request.builder);
+                }
             }
             Allocation::Unreserved => {
                 self.led_count += usize::from(!request.is_share);
@@ -99,17 +102,22 @@ impl ReportBudget {
         }
     }
 
-    /// The previous slot counts, because a package sent at its end arrives in the current one.
+    /// The previous slot counts, because a package sent at its end arrives in the current one. The slot
+    /// before that is for late packages, which thus take no reservation from a recent one.
     fn get_reserved_anchors(&self) -> Range<Slot> {
-        self.current_slot.saturating_sub(1)..self.rotation.end
+        self.current_slot.saturating_sub(2)..self.rotation.end
     }
 
-    fn has_reservation(&self, request: BudgetRequest) -> bool {
-        !request.is_repeated
-            && self.get_reserved_anchors().contains(&request.anchor_slot)
-            && self.reserved_builders.get(&request.anchor_slot).is_none_or(|builders| {
-                builders.len() < self.reservation_count && !builders.contains(&request.builder)
-            })
+    /// Returns the anchor slot whose reservation can pay for `request`.
+    fn find_reservation(&self, request: BudgetRequest) -> Option<Slot> {
+        let anchors = self.get_reserved_anchors();
+        [request.anchor_slot, anchors.start].into_iter().find(|slot| {
+            !request.is_repeated
+                && anchors.contains(slot)
+                && self.reserved_builders.get(slot).is_none_or(|builders| {
+                    builders.len() < self.reservation_count && !builders.contains(&request.builder)
+                })
+        })
     }
 
     /// Returns the packages that are left beside the unused reservations.
@@ -178,7 +186,7 @@ mod tests {
     #[test]
     fn unused_reservations_are_released_once() {
         let mut budget = ReportBudget::new(ROTATION, 2, 0);
-        assert_eq!(budget.count_admitted(build_share(0, 0), 10), LIMIT - 2 * 11);
+        assert_eq!(budget.count_admitted(build_share(0, 0), 10), LIMIT - 2 * 12 + 1);
         assert_eq!(budget.count_admitted(build_share(0, 0), 12), 2 * 2);
         assert_eq!(budget.admit(build_share(0, 10), 10), None);
         assert_eq!(budget.count_admitted(build_share(0, 12), 12), 1);
@@ -187,6 +195,7 @@ mod tests {
     #[test]
     fn second_job_of_a_package_costs_nothing() {
         let mut budget = ReportBudget::new(ROTATION, 1, 0);
+        assert_eq!(budget.admit(build_share(0, 1), 10), Some(Allocation::Reserved));
         assert_eq!(budget.admit(build_share(0, 0), 10), Some(Allocation::Unreserved));
         budget.count_admitted(build_share(0, 0), 10);
         assert_eq!(budget.admit(build_share(0, 0), 10), Some(Allocation::Existing));
@@ -196,9 +205,9 @@ mod tests {
     fn lead_takes_a_third_and_repetitions_take_half_of_the_unreserved_part() {
         let share = build_share(0, 0);
         for (request, expected_count) in [
-            (share, 12),
-            (BudgetRequest { is_share: false, ..share }, 4),
-            (BudgetRequest { is_repeated: true, anchor_slot: 9, ..share }, 6),
+            (share, 1 + 8),
+            (BudgetRequest { is_share: false, ..share }, 1 + 2),
+            (BudgetRequest { is_repeated: true, anchor_slot: 9, ..share }, 4),
         ] {
             let mut budget = ReportBudget::new(ROTATION, 4, 0);
             assert_eq!(budget.count_admitted(request, 10), expected_count);

@@ -45,8 +45,11 @@ impl Reads {
         let package = read.run_job(move |catalog| {
             let read_first_shard = || -> Result<Package, RequestError> {
                 let record = catalog.find_shard(ShardRequest { erasure_root, shard_index: 0 })?;
-                let package = Package::decode_from_bundle(&catalog.read_bundle_shard(&record)?.0).ok();
-                Ok(package.filter(|package| package.hash() == package_hash).ok_or(Reason::NotFound)?)
+                let package =
+                    Package::decode_from_bundle(&catalog.read_bundle_shard(&record)?.0).ok();
+                Ok(package
+                    .filter(|package| package.hash() == package_hash)
+                    .ok_or(Reason::NotFound)?)
             };
             read_first_shard().or_else(|error| {
                 catalog.find_parent(package_hash).map(|(_, package)| package).ok_or(error)

@@ -4,8 +4,8 @@ use std::fmt;
 
 use super::ListPosition;
 use crate::{
-    CoreIndex, Slot, ErasureRoot, ReportGuarantee, RootIdentifier, SegmentTreeRoot, VerifiedGuarantee,
-    WorkPackageHash, WorkReportHash,
+    CoreIndex, ErasureRoot, ReportGuarantee, RootIdentifier, SegmentTreeRoot, Slot,
+    VerifiedGuarantee, WorkPackageHash, WorkReportHash,
     codec::{Decode, Encode},
     hex::to_hex,
 };

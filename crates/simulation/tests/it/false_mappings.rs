@@ -251,10 +251,18 @@ fn builder_checks_its_report_after_the_parents_have_been_deleted() {
 }
 
 /// Looks up a package with a correct report and one with a false mapping. It is the end of a chain
-/// of `ancestor_count` imports by hash.
-fn check_lookup_beside_false_mapping(ancestor_count: usize) {
-    run(async |cluster| {
+/// of `ancestor_count` imports by hash. With `is_expired`, the first of those is deleted by then.
+fn check_lookup_beside_false_mapping(ancestor_count: usize, is_expired: bool) {
+    let mut config = ClusterConfig::new(1, 9);
+    if is_expired {
+        config.parameters.retention_slots = 80;
+    }
+    run_with(config, async |cluster| {
         let mut parent = certify_small(cluster, 1).await;
+        if is_expired {
+            cluster.wait_slots(60).await;
+            cluster.wait_for_rotation().await;
+        }
         for _ in 1..ancestor_count {
             let work = build_work(cluster, 100).import(parent.hash(), 0);
             parent = cluster.prepare(1, work);
@@ -265,6 +273,9 @@ fn check_lookup_beside_false_mapping(ancestor_count: usize) {
         certify(cluster, &child).await;
         let peer = FaultyPeer::start(cluster, cluster.get_pair(0)[0]);
         certify_false_import(cluster, &peer, &child, parent.hash(), &false_exports).await;
+        if is_expired {
+            cluster.wait_slots(40).await;
+        }
         let found =
             cluster.create_client().find_guarantee(GuaranteeKey::Package(child.hash())).await;
         assert_eq!(*found.unwrap().report(), child.report);
@@ -273,13 +284,19 @@ fn check_lookup_beside_false_mapping(ancestor_count: usize) {
 
 #[test]
 fn dispute_over_a_mapping_is_resolved_by_refining_the_ancestors() {
-    check_lookup_beside_false_mapping(8);
+    check_lookup_beside_false_mapping(8, false);
+}
+
+#[test]
+fn dispute_over_a_mapping_is_resolved_after_a_long_chain() {
+    check_lookup_beside_false_mapping(9, false);
+    check_lookup_beside_false_mapping(100, false);
 }
 
 #[test]
 #[should_panic(expected = "Disputed")]
-fn dispute_over_a_mapping_is_resolved_after_a_long_chain() {
-    check_lookup_beside_false_mapping(9);
+fn dispute_over_a_mapping_is_resolved_after_an_ancestor_has_expired() {
+    check_lookup_beside_false_mapping(2, true);
 }
 
 #[test]

@@ -78,7 +78,8 @@ impl ExpiredRoots {
                 let read = self.read_rows(section, totals.max_anchor_slot).map(|rows| {
                     let mut unsaved_rows = self.unsaved_rows.lock();
                     if count_rows(&unsaved_rows) < MAX_UNSAVED_ROW_COUNT {
-                        unsaved_rows.insert(self.format_name(section, totals.max_anchor_slot), rows);
+                        unsaved_rows
+                            .insert(self.format_name(section, totals.max_anchor_slot), rows);
                         saved_counts.insert(section, totals.record_count);
                     }
                 });
@@ -116,7 +117,9 @@ impl ExpiredRoots {
     /// could not be read so far.
     pub fn remove_before(&self, anchor_slot_end: u32) -> Result<(), Error> {
         let _writing = self.saved_counts.lock();
-        self.unsaved_rows.lock().retain(|name, _| self.parse_anchor_slot(name) >= Some(anchor_slot_end));
+        self.unsaved_rows
+            .lock()
+            .retain(|name, _| self.parse_anchor_slot(name) >= Some(anchor_slot_end));
         for name in self.sections.directory.list(STATE)? {
             let Some(anchor_slot) = self.parse_anchor_slot(&name) else { continue };
             if anchor_slot < anchor_slot_end {
@@ -129,7 +132,12 @@ impl ExpiredRoots {
     }
 
     /// Adds a row for `key` and each of `values` to the file of `anchor_slot`. It does no I/O.
-    pub(super) fn add_values(&self, key: Key, values: impl Iterator<Item = Hash>, anchor_slot: u32) {
+    pub(super) fn add_values(
+        &self,
+        key: Key,
+        values: impl Iterator<Item = Hash>,
+        anchor_slot: u32,
+    ) {
         let added = values.map(|value| self.encode_row(key, value));
         let mut unsaved_rows = self.unsaved_rows.lock();
         if count_rows(&unsaved_rows) < MAX_UNSAVED_ROW_COUNT {
@@ -144,9 +152,9 @@ impl ExpiredRoots {
     pub(super) fn read_newest_values(&self, key: Key) -> Result<Option<(u32, Vec<Hash>)>, Error> {
         let (unsaved_rows, files) = (self.unsaved_rows.lock().clone(), self.files.lock().clone());
         let [first, last] = [0, 0xff].map(|fill| self.encode_row(key, [fill; 32]));
-        let unsaved = unsaved_rows.iter().map(|(name, rows)| {
-            (name, Ok(select_rows(rows, first, last).collect()))
-        });
+        let unsaved = unsaved_rows
+            .iter()
+            .map(|(name, rows)| (name, Ok(select_rows(rows, first, last).collect())));
         let saved =
             files.iter().map(|(name, file)| (name, file.table.iterate(first, last).collect()));
         let mut result = Ok(None);

@@ -4,9 +4,9 @@
 //! rebuilt one at a time. Readers lock only to copy memtable rows and the list of runs.
 
 mod expired_roots;
-mod parent_packages;
 mod maintenance;
 mod memtable;
+mod parent_packages;
 mod rows;
 mod run;
 mod table;
@@ -20,8 +20,8 @@ use itertools::{Either, Itertools};
 use parking_lot::{Mutex, RwLock};
 
 pub use self::expired_roots::ExpiredRoots;
-pub use self::parent_packages::ParentPackages;
 use self::memtable::Memtable;
+pub use self::parent_packages::ParentPackages;
 use self::rows::SLOT_ROW_LEN;
 pub use self::rows::{KeyRow, SlotRow};
 use self::run::Run;

@@ -75,6 +75,24 @@ fn first_packages_within_the_capacity_are_admitted_during_a_flood() {
 }
 
 #[test]
+fn packages_that_arrive_three_slots_after_their_anchors_are_admitted_during_a_flood() {
+    run_with_builders(CORE_BUILDER_CAPACITY as u32, async |cluster, builders| {
+        let (steady, mut packages) = (&builders[0], Vec::new());
+        for _ in 0..2 * ROTATION_SLOTS {
+            let group = cluster.get_guarantors(0);
+            for lead in group {
+                count_certified(cluster, &builders[1..], lead, 8).await;
+            }
+            packages.push(steady.prepare(cluster, 1_000, Duration::ZERO));
+            if let Some(package) = packages.iter().nth_back(3) {
+                submit_to(&steady.client, group[0], &package.signed).await.unwrap();
+            }
+            cluster.wait_for_slot(cluster.get_slot() + 1).await;
+        }
+    });
+}
+
+#[test]
 fn restart_does_not_renew_the_report_budget() {
     run_with_builders(30, async |cluster, builders| {
         let (group, end_slot) = (cluster.get_guarantors(0), cluster.get_slot() + ROTATION_SLOTS);
