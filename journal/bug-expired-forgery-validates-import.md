@@ -11,3 +11,5 @@ An independent tester found it: `retention/expired_forgery_validates_import` and
 **Test.** `expired_report_of_another_core_neither_verifies_nor_hides_a_parent`.
 
 **Cost and limits.** One fetch per validator and parent, within a sixteenth of `repair_requests_per_slot`: 341 requests per slot at nine validators, and 3 at 1,023. A package that exceeds its bundle's first shard counts as R more. Beyond that rate, the parents that their children outlive the longest go first, and the other children get no verdict after their parents have expired. Each start reads every head once, in the background.
+
+That rate was too low, so `bug-expired-parents-unverified.md` moved the match to the client.

@@ -9,3 +9,5 @@ An independent tester of the fix in `bug-expired-forgery-validates-import.md` fo
 **Test.** `restart_before_the_check_for_a_second_child_keeps_the_parents_root`.
 
 **Cost.** Each start writes 40 bytes per matched parent.
+
+Since `bug-expired-parents-unverified.md`, the search saves a package again only if a child outlives it.

@@ -12,7 +12,9 @@ An earlier attempt stopped because no quota covers this work. So a validator run
 
 **Cost.** One bundle and one refine per disputed hash and process.
 
-**What remains open.**
+**Long chains.** Two reports with different mappings can both be reproduced, so every ancestor by hash is refined. That stopped after 8, to bound the recursion. It is now a loop that visits each ancestor once and ends after 240 s. It starts only if refining the disputed reports has not decided. The tests are `dispute_over_a_mapping_is_resolved_after_a_long_chain`, with 100 ancestors, and `test_report_with_proven_mappings_wins_over_an_unrefuted_one`. A read that ends as `Disputed` can now take those 240 s.
 
-- Two reports with different mappings can both be reproduced. Believing the parent's sole report is unsafe: a package can import a parent that was guaranteed but never certified, and colluders can certify a false chain in its place, to any depth. So every ancestor by hash is refined, and with over 8, or an expired one, the hash stays `Disputed`. `dispute_over_a_mapping_is_resolved_after_a_long_chain` is the expected failure.
-- Python runs no PVM program, and Rust's reads run no custom native program, so they cannot refute a false result of one.
+**What remains open.** Each case is a refusal, as 5c6e8ca documented for every dispute.
+
+- **An expired ancestor** (`dispute_over_a_mapping_is_resolved_after_an_ancestor_has_expired`). No rule of the reader is safe, because two histories leave the same stored data. In one, the chain is correct and the second report has an invented mapping. In the other, the colluders showed the builder correct guarantees of the ancestors, certified only that of the last package, and then certified a chain that starts with a false result. The correct report is then the one that contradicts the chain. Only the first ancestor's bundle tells the two apart, and it is deleted. The roots of CE 253 name the chain's root in both. Believing a sole report at some depth fails in the same way, so a chain that takes over 240 s stays disputed too. A builder could refuse a receipt until its parents are certified, but then an honest child of an uncertified parent would never get one.
+- **Python runs no PVM program** (`test_dispute_over_a_pvm_result_is_resolved`), and Rust's reads run no custom native program. Only running it refutes a false result. Asking validators would let any client make a third of them refine, outside every quota.

@@ -5,7 +5,7 @@
 //!
 //! Part of the budget is reserved: for each anchor slot, one package of each of up to
 //! `CORE_BUILDER_CAPACITY` builders. A reservation that is unused when its anchor stops being recent
-//! serves any package of its builder for one slot. Then it joins the unreserved part, which all
+//! serves a late package of its builder for one slot. Then it joins the unreserved part, which all
 //! other packages share.
 
 use std::{
@@ -111,13 +111,12 @@ impl ReportBudget {
     /// Returns the anchor slot whose reservation can pay for `request`.
     fn find_reservation(&self, request: BudgetRequest) -> Option<Slot> {
         let anchors = self.get_reserved_anchors();
-        [request.anchor_slot, anchors.start].into_iter().find(|slot| {
-            !request.is_repeated
-                && anchors.contains(slot)
-                && self.reserved_builders.get(slot).is_none_or(|builders| {
-                    builders.len() < self.reservation_count && !builders.contains(&request.builder)
-                })
-        })
+        // No package uses a slot before its anchor, which an earlier run may have used.
+        let slot = request.anchor_slot.max(anchors.start);
+        let is_unused = self.reserved_builders.get(&slot).is_none_or(|builders| {
+            builders.len() < self.reservation_count && !builders.contains(&request.builder)
+        });
+        (!request.is_repeated && anchors.contains(&slot) && is_unused).then_some(slot)
     }
 
     /// Returns the packages that are left beside the unused reservations.
