@@ -16,6 +16,7 @@ from coreguard import SEGMENT_SIZE, Client, Cursor, Guarantee, Import, Report, U
 from coreguard.bundle import fetch_bundle, verify_bundle
 from coreguard.codec import decode_exact, encode_compact, encode_int, encode_list
 from coreguard.crypto import compute_hash
+from coreguard.expired_roots import list_parent_holders
 from coreguard.failover import wait_for_signable_slot
 from coreguard.merkle import _get_siblings, get_segment_shard_count
 from coreguard.network import Parameters
@@ -343,7 +344,7 @@ async def test_report_with_proven_mappings_wins_over_an_unrefuted_one(
 
 @pytest.mark.xfail(raises=UnavailableError, strict=True, reason="Python runs no PVM program")
 async def test_dispute_over_a_pvm_result_is_resolved(devnet, client):
-    package = devnet.build_package(CORE, b"", program=load_program("hello", payload=b"dispute"))
+    package = devnet.build_package(CORE, b"data", program=load_program("publish", export_count=1))
     report = (await client.submit_package(package, report_check=False)).report
     forged = sign_false_report(devnet, report)
     await push_shards(devnet, [forged])
@@ -360,3 +361,8 @@ async def test_dispute_over_a_pvm_result_is_resolved(devnet, client):
         patch("coreguard.refutation.verify_bundle", verify_valid_bundle),
     ):
         assert (await client.find_guarantee(package.hash)).report == report
+
+
+def test_parent_holders_are_those_that_validators_select():
+    expected = [638, 645, 716, 787, 858, 929, 1000, 0, 70, 141, 212, 283, 354, 425, 496, 567]
+    assert list_parent_holders(1023, bytes(range(0, 32 * 7, 7))) == expected
