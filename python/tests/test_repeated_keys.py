@@ -344,7 +344,10 @@ async def test_report_with_proven_mappings_wins_over_an_unrefuted_one(
 
 @pytest.mark.xfail(raises=UnavailableError, strict=True, reason="Python runs no PVM program")
 async def test_dispute_over_a_pvm_result_is_resolved(devnet, client):
-    package = devnet.build_package(CORE, b"data", program=load_program("publish", export_count=1))
+    deadline = asyncio.get_running_loop().time() + 60
+    anchor_slot = await wait_for_signable_slot(client._peers, CORE, deadline)
+    program = load_program("publish", export_count=1)
+    package = devnet.build_package(CORE, b"data", program=program, anchor_slot=anchor_slot)
     report = (await client.submit_package(package, report_check=False)).report
     forged = sign_false_report(devnet, report)
     await push_shards(devnet, [forged])
