@@ -4,7 +4,8 @@ use std::{collections::BTreeSet, ops::Range};
 
 use coreguard_network::TrafficClass;
 use coreguard_protocol::{
-    CoreIndex, Epoch, PeerDetails, Slot, ValIndex, VerifiedGuarantee, Votes, WorkReportHash,
+    CoreIndex, Epoch, PeerDetails, Slot, Statement, ValIndex, VerifiedGuarantee, Votes,
+    WorkReportHash,
     messages::{
         GuaranteeKey, ListPosition, ListRequest, ListResponse, MAX_GUARANTEE_KEYS,
         MAX_LISTED_GUARANTEES, SealScope,
@@ -177,9 +178,11 @@ impl Client {
         let (parameters, cores) = (self.parameters(), scope.cores.clone());
         let is_sufficient = |tally: &SealTally| {
             tally.anchor_slots().all(|slot| {
-                let SlotVotes { unlisted, listed, .. } = tally.count_votes(slot);
+                let SlotVotes { unlisted, listed, .. } = tally.count_listing_votes(slot);
                 let is_known = |votes: &Votes| {
-                    votes.has_honest_holder(parameters) || votes.is_uncertified(parameters)
+                    votes.get_count(Statement::Held) + votes.get_count(Statement::Open)
+                        >= parameters.confirmation_threshold()
+                        || votes.is_uncertified(parameters)
                 };
                 unlisted.is_uncertified(parameters) && listed.values().all(is_known)
             })
@@ -187,7 +190,7 @@ impl Client {
         let tally = self.fetch_seals(scope, parameters.two_thirds(), is_sufficient).await?;
         let (mut end_slot, mut positions) = (tally.anchor_slots().start, BTreeSet::new());
         for anchor_slot in tally.anchor_slots() {
-            let SlotVotes { unlisted, listed, .. } = tally.count_votes(anchor_slot);
+            let SlotVotes { unlisted, listed, .. } = tally.count_listing_votes(anchor_slot);
             if !unlisted.is_uncertified(parameters) {
                 break;
             }

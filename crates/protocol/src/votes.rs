@@ -103,8 +103,8 @@ impl Votes {
         self.count_all() - self.get_count(Statement::Excluded) >= parameters.two_thirds()
     }
 
-    /// As [`Self::decide`], for a successor whose predecessor may have excluded the report.
-    /// `verified_votes` lacks its own statement, and that of every other such successor.
+    /// As [`Self::decide`], if some validators succeed a key that may have excluded the report.
+    /// `verified_votes` lacks their statements, also the reader's own if it is one of them.
     pub fn decide_as_successor(
         &self,
         parameters: &Parameters,

@@ -53,6 +53,8 @@ pub(super) struct OwnSeal {
     closure: Arc<Closure>,
     /// The previous holder of this validator's index, and the end of the slots that it can have closed.
     predecessor: Option<(Public, Slot)>,
+    /// The absent reports that are known to be certified, and so need no verified statements.
+    confirmed: BTreeSet<ListPosition>,
 }
 
 impl OwnSeal {
@@ -68,13 +70,27 @@ impl OwnSeal {
                 && (matches!(tally.get_statement(key, position), None | Some(Statement::Excluded))
                     || !tally.is_own_statement_verified(position))
         });
-        match may_be_excluded {
-            true => {
-                let verified_votes = tally.count_verified_votes(position);
-                votes.decide_as_successor(parameters, has_excluded, &verified_votes)
-            }
-            false => votes.decide(parameters, has_excluded),
+        if !may_be_excluded && !tally.may_have_unverified() || self.confirmed.contains(&position) {
+            return votes.decide(parameters, has_excluded);
         }
+        // A lost disk has forgotten its exclusions too, so it must not rely on unverified successors.
+        let mut verified_votes = tally.count_verified_votes(position);
+        let is_own_verified = !may_be_excluded && tally.is_own_statement_verified(position);
+        verified_votes.add(Statement::Absent, is_own_verified.into());
+        votes.decide_as_successor(parameters, has_excluded, &verified_votes)
+    }
+
+    /// Returns the reports that only a lack of verified statements keeps from being admitted.
+    fn list_unverified(&self, parameters: &Parameters, tally: &SealTally) -> Vec<ListPosition> {
+        let inherited_end = self.predecessor.map_or(0, |(_, end)| end);
+        (tally.anchor_slots().filter(|&slot| slot < inherited_end || tally.may_have_unverified()))
+            .flat_map(|slot| self.list_absent(slot, tally.count_votes(slot)))
+            .filter(|&(position, votes, has_excluded)| {
+                self.decide(parameters, tally, (position, votes, has_excluded))
+                    != votes.decide(parameters, has_excluded)
+            })
+            .map(|(position, ..)| position)
+            .collect()
     }
 
     /// Returns the reports that this validator holds, if it has sealed `slot`.
@@ -248,9 +264,9 @@ impl Synchronizer {
             return Err(Reason::NotSynced.into());
         }
         let is_decided = |own: &OwnSeal, tally: &SealTally| own.is_decided(parameters, tally);
-        let (own, tally) =
+        let (mut own, tally) =
             self.read_seals(anchors, usize::MAX, parameters.quorum(), is_decided).await?;
-        let mut plan = Plan::new(parameters, &own, &tally);
+        let mut plan = self.plan_round(&mut own, &tally).await;
         self.store_planned(&tally, &mut plan).await?;
         let has_closer = |slot| tally.count_votes(slot).unlisted.get_count(Statement::Excluded) > 0;
         if !seals.knows_history() && !tally.anchor_slots().any(has_closer) {
@@ -289,11 +305,17 @@ impl Synchronizer {
         let (parameters, _round) =
             (self.chain.parameters(), self.transfers.round_lock.lock().await);
         let is_decided = |own: &OwnSeal, tally: &SealTally| own.is_decided(parameters, tally);
-        let (own, tally) =
+        let (mut own, tally) =
             self.read_roster_seals(anchors, usize::MAX, parameters.quorum(), is_decided).await?;
-        let mut plan = Plan::new(parameters, &own, &tally);
+        let mut plan = self.plan_round(&mut own, &tally).await;
         self.store_planned(&tally, &mut plan).await?;
         Ok(plan.answered_end)
+    }
+
+    async fn plan_round(&self, own: &mut OwnSeal, tally: &SealTally) -> Plan {
+        let parameters = self.chain.parameters();
+        own.confirmed = self.select_confirmed(tally, &own.list_unverified(parameters, tally)).await;
+        Plan::new(parameters, own, tally)
     }
 
     /// Stores the reports that `plan` admits, which are then not unsure.
@@ -369,11 +391,10 @@ impl Synchronizer {
             run_blocking(Pool::Short, move || seals.read_lists(&own_scope)).await?;
         let predecessor = find_predecessor(chain, chain.get_current_slot())
             .map(|tenure| (tenure.holder.ed25519, get_inherited_end(chain, &tenure)));
-        let is_inherited = predecessor.is_some_and(|(_, end)| scope.anchor_slots.start < end);
         let reader = SealReader::new(endpoint, TrafficClass::Background, chain.parameters(), scope)
             .with_own_seal(bounds, &lists)
             .with_lost_predecessors(self.get_lost_end())
-            .with_inheritance_check(is_inherited);
+            .with_inheritance_check(true);
 
         let mut validators = Vec::from_iter(0..chain.parameters().validator_count);
         validators.shuffle(&mut chain.create_rng("seals"));
@@ -389,7 +410,8 @@ impl Synchronizer {
                 shared_reader.query_index(peer, predecessors).await;
             }
         });
-        let own = OwnSeal { bounds, lists, closure: self.custody.seals.get_closure(), predecessor };
+        let (closure, confirmed) = (self.custody.seals.get_closure(), BTreeSet::new());
+        let own = OwnSeal { bounds, lists, closure, predecessor, confirmed };
         let has_quorum = self.peers.count_connections().live_count >= chain.parameters().quorum();
         reader.run(queries, min_count, |tally| is_sufficient(&own, tally)).await;
         let (tally, query_count) =

@@ -4,7 +4,8 @@
 //! that its index has excluded, so it states and assures nothing about the predecessor's slots until
 //! it has read that key's seal. If the predecessor is silent, the other validators' seals must show
 //! that no quorum has excluded a report before the successor claims or assures its shard. Other
-//! successors in that state count as silent.
+//! successors in that state count as silent. A report that is known to be certified needs no such
+//! verification, since it cannot have expired.
 
 use std::{collections::BTreeSet, ops::Range, sync::Arc, time::Duration};
 
@@ -226,28 +227,31 @@ impl Synchronizer {
         let scope = SealScope::new(parameters, unverified_slots.clone(), BTreeSet::new());
         let (anchors, reader) = (scope.anchor_slots.clone(), seals.clone());
         let (_, lists) = run_blocking(Pool::Short, move || reader.read_lists(&scope)).await?;
-        let list_doubtful = |tally: &SealTally| {
-            let mut doubtful = Vec::new();
-            for (&anchor_slot, list) in &lists {
-                for &report_hash in &list.held {
-                    let position = ListPosition { anchor_slot, report_hash };
-                    let votes = tally.count_verified_votes(position);
-                    if !votes.is_unexcluded_by_two_thirds(parameters) {
-                        doubtful.push((position, votes));
-                    }
-                }
-            }
-            doubtful
-        };
-        if lists.values().any(|list| !list.held.is_empty()) {
-            let is_verified = |_: &OwnSeal, tally: &SealTally| list_doubtful(tally).is_empty();
+        let mut doubtful = Vec::new();
+        for (&anchor_slot, list) in &lists {
+            let held =
+                list.held.iter().map(|&report_hash| ListPosition { anchor_slot, report_hash });
+            doubtful.extend(held.filter(|&position| !seals.certifications.is_confirmed(position)));
+        }
+        if !doubtful.is_empty() {
+            let is_verified = |tally: &SealTally, position| {
+                tally.count_verified_votes(position).is_unexcluded_by_two_thirds(parameters)
+            };
+            let are_all_verified = |_: &OwnSeal, tally: &SealTally| {
+                doubtful.iter().all(|&position| is_verified(tally, position))
+            };
             let (_, tally) = self
-                .read_seals(anchors.clone(), usize::MAX, parameters.quorum(), is_verified)
+                .read_seals(anchors.clone(), usize::MAX, parameters.quorum(), are_all_verified)
                 .await?;
-            let (doubtful, votes): (Vec<_>, Vec<_>) = list_doubtful(&tally).into_iter().unzip();
+            doubtful.retain(|&position| !is_verified(&tally, position));
+            let confirmed = self.select_confirmed(&tally, &doubtful).await;
+            doubtful.retain(|position| !confirmed.contains(position));
+            let lacks_answers = |&position: &ListPosition| {
+                tally.count_verified_votes(position).count_all() < parameters.two_thirds()
+            };
             let mut closure = Closure::clone(&seals.get_closure());
             let room = MAX_UNSURE_COUNT.saturating_sub(closure.unsure.len());
-            if votes.iter().any(|votes| votes.count_all() < parameters.two_thirds())
+            if doubtful.iter().any(lacks_answers)
                 || doubtful.len() > room.min(seals.quarantine.count_room())
             {
                 return Err(Reason::NotSynced.into());

@@ -16,10 +16,10 @@ use std::{
 };
 
 use coreguard_protocol::{
-    ChainView, Decision, Parameters, Slot,
+    ChainView, Decision, Parameters, PeerDetails, Slot,
     messages::{ListPosition, MAX_REQUESTED_POSITIONS},
 };
-use coreguard_request::seals::SealTally;
+use coreguard_request::{methods::CheckCertified, seals::SealTally};
 use coreguard_runtime::{Pool, run_blocking};
 use futures::{StreamExt, stream};
 use tokio::time::sleep;
@@ -154,6 +154,37 @@ impl Synchronizer {
         tally: &SealTally,
         positions: &[ListPosition],
     ) -> Vec<ListPosition> {
+        let query = |peer, listed: Vec<_>| async move { self.check_shards(&peer, &listed).await };
+        self.poll_listers(tally, positions, self.chain.parameters().two_thirds(), query).await
+    }
+
+    /// Keeps the reports of which more than a third of the validators have counted a quorum of shard
+    /// holders (CE 243). Those are certified, so no quorum has excluded them.
+    pub(super) async fn select_confirmed(
+        &self,
+        tally: &SealTally,
+        positions: &[ListPosition],
+    ) -> BTreeSet<ListPosition> {
+        let min_count = self.chain.parameters().confirmation_threshold();
+        let query = |peer, listed| async move {
+            self.load.pace_background(1).await;
+            self.peers.call::<CheckCertified>(&peer, &listed).await
+        };
+        let mut confirmed = BTreeSet::new();
+        for page in positions.chunks(MAX_REQUESTED_POSITIONS) {
+            confirmed.extend(self.poll_listers(tally, page, min_count, query).await);
+        }
+        confirmed
+    }
+
+    /// Keeps the `positions` that `min_count` current validators list in `tally` and affirm in `query`.
+    async fn poll_listers<F: Future<Output = Result<Vec<bool>, RequestError>>>(
+        &self,
+        tally: &SealTally,
+        positions: &[ListPosition],
+        min_count: usize,
+        query: impl Fn(PeerDetails, Vec<ListPosition>) -> F,
+    ) -> Vec<ListPosition> {
         let mut listed_positions = BTreeMap::<_, BTreeSet<_>>::new();
         for &position in positions {
             for peer in tally.list_holders(position) {
@@ -165,20 +196,20 @@ impl Synchronizer {
         let mut queries = Vec::new();
         for validator in epoch.roster().validators.iter() {
             let Some(listed) = listed_positions.remove(&validator.ed25519) else { continue };
-            let (peer, listed) = (validator.to_peer(), Vec::from_iter(listed));
-            queries.push(async move {
-                let is_stored = self.check_shards(&peer, &listed).await.unwrap_or_default();
-                listed.into_iter().zip(is_stored)
-            });
+            let reply = query(validator.to_peer(), listed.iter().copied().collect());
+            queries.push(async move { listed.into_iter().zip(reply.await.unwrap_or_default()) });
+        }
+        if queries.len() < min_count {
+            return Vec::new();
         }
         let mut replies = stream::iter(queries).buffer_unordered(CONCURRENT_QUERY_COUNT);
         let mut counts = BTreeMap::<ListPosition, usize>::new();
         while let Some(reply) = replies.next().await {
-            for (position, is_stored) in reply {
-                *counts.entry(position).or_default() += usize::from(is_stored);
+            for (position, is_affirmed) in reply {
+                *counts.entry(position).or_default() += usize::from(is_affirmed);
             }
         }
-        counts.retain(|_, count| *count >= parameters.two_thirds());
+        counts.retain(|_, count| *count >= min_count);
         counts.into_keys().collect()
     }
 

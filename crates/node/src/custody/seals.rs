@@ -157,13 +157,26 @@ impl Seals {
         self.catalog.check_index()?;
         let summaries = self.catalog.summarize_all(positions)?;
         let unverified_slots = self.get_unverified_slots();
-        if positions.iter().any(|position| unverified_slots.contains(&position.anchor_slot)) {
+        let is_unverified = |position: &ListPosition| {
+            unverified_slots.contains(&position.anchor_slot)
+                || self.is_awaiting_verification(position)
+        };
+        if positions.iter().any(is_unverified) {
             return Err(Reason::NotSynced.into());
         }
         let claims = positions.iter().zip(summaries).map(|(&position, summary)| {
             summary.is_some_and(|found| found.has_shard) && !self.is_unclaimed(position)
         });
         Ok(claims.collect())
+    }
+
+    /// Returns whether the report at `position` is quarantined although it may have been certified in
+    /// time. A denial of its shard would count towards calling it uncertified.
+    fn is_awaiting_verification(&self, position: &ListPosition) -> bool {
+        self.quarantine.get_positions().contains(position) && {
+            let state = self.state.lock();
+            state.closure.unsure.contains(position) && !state.untimely.contains(position)
+        }
     }
 
     /// Returns whether this validator has counted a quorum of holders of each of `positions`. It

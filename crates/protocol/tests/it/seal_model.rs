@@ -5,8 +5,8 @@
 //! validators that have not recovered are at most a third at a time, but their total has no limit.
 //! A successor that ran before its term is no fault, and may hold a shard that its index has
 //! excluded. A disk that has lost only this report reopens its slot, like an empty one.
-//! If its predecessor is silent, it verifies the report against the other seals. That is checked for
-//! any number of such successors besides a fixed set of liars.
+//! If its predecessor is silent, it verifies the report against the other seals, or learns that it is
+//! certified. There can be any number of such successors, and they are no faults either.
 //! A revision is two steps, its reading and its commit, and a client reads one validator per step.
 //! The fault limit covers the whole of a revision or of a client's reading.
 
@@ -90,6 +90,8 @@ type SuccessorRule = fn(&Votes, &Parameters, bool, &Votes) -> Decision;
 struct Model {
     validator_count: u16,
     has_liars: bool,
+    /// Whether disks are lost and liars recover.
+    has_recoveries: bool,
     decide: fn(&Votes, &Parameters, bool) -> Decision,
     is_final: fn(&Votes, &Parameters) -> bool,
     should_withdraw: fn(&Votes, &Parameters) -> bool,
@@ -100,12 +102,15 @@ struct Model {
     /// The stored shards that reverse a withdrawal, whatever the seals say.
     get_restoring_shard_count: fn(&Parameters) -> usize,
     inherits_exclusions: bool,
-    /// How a successor whose predecessor is silent decides. With this rule, no disk is lost and no
-    /// liar recovers.
+    /// How a successor whose predecessor is silent decides. Without this rule, none is silent.
     decide_as_successor: Option<SuccessorRule>,
     /// Whether such a successor takes the statements of the other ones as verified.
     counts_unverified_successors: bool,
+    /// Whether the other validators do.
+    trusts_unverified_successors: bool,
     is_verified: fn(&Votes, &Parameters) -> bool,
+    /// The validators whose count of a quorum of shard holders replaces the verification.
+    get_confirmation_count: fn(&Parameters) -> usize,
     /// What a holder states while it cannot read the report. By default it is silent.
     unreadable_statement: Option<Statement>,
 }
@@ -113,6 +118,7 @@ struct Model {
 const MODEL: Model = Model {
     validator_count: 6,
     has_liars: true,
+    has_recoveries: true,
     decide: Votes::decide,
     is_final: Votes::is_excluded_by_quorum,
     should_withdraw: Votes::is_excluded_by_two_thirds,
@@ -123,7 +129,9 @@ const MODEL: Model = Model {
     inherits_exclusions: true,
     decide_as_successor: None,
     counts_unverified_successors: false,
+    trusts_unverified_successors: false,
     is_verified: Votes::is_unexcluded_by_two_thirds,
+    get_confirmation_count: Parameters::confirmation_threshold,
     unreadable_statement: None,
 };
 
@@ -169,11 +177,11 @@ impl Model {
         tallies
     }
 
-    /// Returns every tally that the unverified `reader` can get, each with its verified part.
+    /// Returns every tally that `reader` can get, each with its verified part.
     fn list_successor_tallies(&self, state: &State, reader: Validator) -> Vec<(Votes, Votes)> {
         let [held_count, absent_count] = [Held, Absent].map(|statement| {
             state.count_honest(|other| other.is_unverified && other.statement == statement)
-                - usize::from(reader.statement == statement)
+                - usize::from(reader.is_unverified && reader.statement == statement)
         });
         let mut silenced = state.clone();
         silenced.validators.iter_mut().for_each(|other| other.is_revising |= other.is_unverified);
@@ -185,7 +193,7 @@ impl Model {
                     votes.add(Held, held);
                     votes.add(Absent, absent);
                     let verified = if self.counts_unverified_successors { votes } else { verified };
-                    votes.add(reader.statement, 1);
+                    votes.add(reader.statement, reader.is_unverified.into());
                     tallies.push((votes, verified));
                 }
             }
@@ -200,15 +208,15 @@ impl Model {
         let empty_disk = Validator { statement, is_recovering: true, ..NEW_VALIDATOR };
         let fault_count = self.count_liars(state) + state.count_honest(|other| other.is_recovering);
         let mut successors = Vec::new();
-        let can_recover = self.decide_as_successor.is_none();
-        if self.count_liars(state) > 0 && can_recover {
+        if self.count_liars(state) > 0 && self.has_recoveries {
             let validators = [state.validators.as_slice(), &[empty_disk]].concat();
             successors.push(State { validators, ..state.clone() });
         }
         for (index, validator) in state.validators.iter().enumerate() {
             if validator.is_recovering || fault_count < usize::from(self.validator_count / 3) {
-                successors
-                    .extend(can_recover.then(|| state.replace_validator(index, Some(empty_disk))));
+                successors.extend(
+                    self.has_recoveries.then(|| state.replace_validator(index, Some(empty_disk))),
+                );
                 successors.extend(self.has_liars.then(|| state.replace_validator(index, None)));
             }
         }
@@ -281,6 +289,8 @@ impl Model {
             has_unclaimed_shard: validator.has_unclaimed_shard && statement != Held,
             ..validator
         };
+        let is_confirmed = state.is_certified
+            || self.count_liars(state) >= (self.get_confirmation_count)(parameters);
         if let Some(decide) = self.decide_as_successor.filter(|_| validator.is_unverified) {
             let verify = |statement| Validator { is_unverified: false, ..change(statement) };
             let tallies = self.list_successor_tallies(state, validator);
@@ -295,6 +305,7 @@ impl Model {
                     Decision::Restore | Decision::Undecided => None,
                 }
             });
+            let steps = steps.chain(is_confirmed.then(|| verify(Held)));
             return Vec::from_iter(BTreeSet::from_iter(steps));
         }
         if validator.is_revising {
@@ -319,6 +330,14 @@ impl Model {
         });
         let can_restore =
             !self.restores_by_shards || claim_count + liar_count >= parameters.two_thirds();
+        let can_admit = self.trusts_unverified_successors
+            || is_confirmed
+            || state.count_honest(|other| other.is_unverified) == 0
+            || matches!(statement, Open | Absent)
+                && self.list_successor_tallies(state, validator).iter().any(|(votes, verified)| {
+                    let decision = votes.decide_as_successor(parameters, false, verified);
+                    matches!(decision, Decision::Admit | Decision::AdmitWithinQuota)
+                });
 
         let mut steps = Vec::new();
         if statement == Open {
@@ -343,7 +362,9 @@ impl Model {
                 continue;
             }
             match (self.decide)(votes, parameters, statement == Excluded) {
-                Decision::Admit | Decision::AdmitWithinQuota => steps.push(change(Held)),
+                Decision::Admit | Decision::AdmitWithinQuota => {
+                    steps.extend(can_admit.then(|| change(Held)))
+                }
                 Decision::Restore if can_restore => steps.push(revision),
                 Decision::Exclude if statement != Open => steps.push(change(Excluded)),
                 Decision::Restore | Decision::Exclude | Decision::Undecided => {}
@@ -586,8 +607,9 @@ const SILENT_PREDECESSOR_MODEL: Model =
 
 #[test]
 fn successor_of_a_silent_validator_violates_no_final_answer() {
-    for validator_count in [6, 9] {
-        assert_no_violation(Model { validator_count, ..SILENT_PREDECESSOR_MODEL });
+    // Nine validators with recoveries take too long.
+    for (validator_count, has_recoveries) in [(6, true), (9, false)] {
+        assert_no_violation(Model { validator_count, has_recoveries, ..SILENT_PREDECESSOR_MODEL });
     }
 }
 
@@ -602,6 +624,18 @@ fn model_detects_a_successor_that_counts_its_own_statement() {
 #[test]
 fn model_detects_unverified_successors_that_count_each_other() {
     let model = Model { counts_unverified_successors: true, ..SILENT_PREDECESSOR_MODEL };
+    assert_violation(model, Violation::ExpiredReportCertified);
+}
+
+#[test]
+fn model_detects_a_wiped_validator_that_counts_unverified_successors() {
+    let model = Model { trusts_unverified_successors: true, ..SILENT_PREDECESSOR_MODEL };
+    assert_violation(model, Violation::ExpiredReportCertified);
+}
+
+#[test]
+fn model_detects_a_confirmation_by_a_third() {
+    let model = Model { get_confirmation_count: |_| MAX_FAULT_COUNT, ..SILENT_PREDECESSOR_MODEL };
     assert_violation(model, Violation::ExpiredReportCertified);
 }
 

@@ -66,6 +66,8 @@ pub struct SealTally {
     lists: BTreeMap<Hash, SlotList>,
     /// The report hashes that were added to `lists` since the last eviction, or were evictable then.
     evictable_hash_count: usize,
+    /// Whether another index has a seal with unverified slots, or needed a predecessor's answer.
+    may_have_unverified: bool,
 }
 
 /// The statements about one anchor slot.
@@ -90,6 +92,7 @@ impl SealTally {
             digests,
             lists,
             evictable_hash_count: 0,
+            may_have_unverified: false,
         }
     }
 
@@ -138,6 +141,11 @@ impl SealTally {
             }
         }
         votes
+    }
+
+    /// Returns `false` if [`Self::count_verified_votes`] counts every statement of the other indices.
+    pub fn may_have_unverified(&self) -> bool {
+        self.may_have_unverified
     }
 
     /// Returns whether the reader's statement about `position` covers all holders of its index.
@@ -193,6 +201,16 @@ impl SealTally {
 
     /// Counts the statements about `slot`. An index whose list is not known has said nothing.
     pub fn count_votes(&self, slot: Slot) -> SlotVotes {
+        self.count_statements(slot, Statement::Absent)
+    }
+
+    /// As [`Self::count_votes`], for a client, which asks no predecessor. An unsure validator does not
+    /// count against a report, since an earlier holder of its index may have assured it.
+    pub fn count_listing_votes(&self, slot: Slot) -> SlotVotes {
+        self.count_statements(slot, Statement::Open)
+    }
+
+    fn count_statements(&self, slot: Slot, unsure_statement: Statement) -> SlotVotes {
         let (mut votes, mut view_counts) = (SlotVotes::default(), BTreeMap::<_, usize>::new());
         for (seal, &count) in &self.index_counts {
             let Some(view) = self.build_view(seal, slot) else { continue };
@@ -213,7 +231,7 @@ impl SealTally {
                 } else if view.has_silent_predecessor {
                     Statement::Open
                 } else {
-                    view.statement.min(Statement::Absent)
+                    view.statement.min(unsure_statement)
                 };
                 let report_votes = votes.listed.entry(*report_hash).or_insert(votes.unlisted);
                 report_votes.replace(view.statement, statement, count);
@@ -340,6 +358,9 @@ impl SealTally {
         for end in [sealed_end, closed_end] {
             *end = (*end).max(self.anchor_slots.start).min(self.anchor_slots.end);
         }
+        let (unverified_start, unverified_end) = seal.current.unverified_slots;
+        self.may_have_unverified |=
+            !seal.is_own && (unverified_start < unverified_end || !seal.predecessors.is_empty());
         *self.index_counts.entry(seal).or_default() += 1;
     }
 }

@@ -11,7 +11,8 @@ use coreguard_protocol::{
     messages::{Seal, kind},
 };
 use coreguard_simulation::{
-    Cluster, ClusterConfig, FaultyPeer, Forgery, HostIndex, RepeatedKey, Route, get_peer,
+    Cluster, ClusterConfig, FaultyPeer, Forgery, HostIndex, RepeatedKey, Route, TestPackage,
+    get_peer,
 };
 use coreguard_store::{Fault, FaultKind, FileSystem};
 
@@ -34,6 +35,105 @@ async fn replace_validators(cluster: &mut Cluster, indices: &[HostIndex]) -> Vec
     cluster.append_record(10, |_| {});
     cluster.publish_schedule().await;
     successors
+}
+
+/// Keeps every validator from counting a quorum of shard holders, so that successors need seals.
+fn prevent_confirmations(cluster: &Cluster) {
+    [3, 4].into_iter().for_each(|host| cluster.stall_replies(host, &[kind::LIST_MISSING_SHARDS]));
+}
+
+/// Certifies a package, and replaces hosts 0 and 1, which are down with their successors at the
+/// takeovers. The successors then start beside `liar_count` validators that exclude every report.
+async fn start_successors_beside_liars(
+    cluster: &mut Cluster,
+    has_copied_early: bool,
+    liar_count: HostIndex,
+) -> (Arc<TestPackage>, Vec<HostIndex>) {
+    let package = certify_small(cluster, 0).await;
+    let successors = replace_validators(cluster, &[0, 1]).await;
+    cluster.restart(successors.iter().copied().filter(|_| has_copied_early)).await;
+    cluster.wait_for_slot(EPOCH_SLOTS - 4).await;
+    cluster.kill((0..2).chain(successors.clone()));
+    cluster.wait_for_slot(2 * EPOCH_SLOTS + 2).await;
+    for host in 6 - liar_count..6 {
+        cluster.get_host(host).behavior.lock().rewrite = Some(Box::new(|context, message| {
+            Some(match context.kind {
+                _ if context.is_initiator => message,
+                kind::GET_SEAL => {
+                    let digests = Some([].into());
+                    codec::encode(&Seal { digests, ..codec::decode(&message).unwrap() })
+                }
+                kind::CHECK_SHARDS | kind::CHECK_CERTIFIED => codec::encode(&vec![false]),
+                _ => message,
+            })
+        }));
+    }
+    cluster.restart(successors.clone()).await;
+    cluster.wait_slots(40).await;
+    (package, successors)
+}
+
+#[test]
+fn successors_of_silent_validators_assure_a_certified_package_that_liars_exclude() {
+    for (has_copied_early, liar_count) in [(true, 1), (true, 2), (false, 1)] {
+        run_with(create_config(), async |cluster| {
+            let (package, successors) =
+                start_successors_beside_liars(cluster, has_copied_early, liar_count).await;
+            for host in successors {
+                assert!(
+                    is_assured_by(cluster, host, &package).await,
+                    "has_copied_early = {has_copied_early}, liar_count = {liar_count}"
+                );
+            }
+        });
+    }
+}
+
+#[test]
+fn successors_that_cannot_verify_a_certified_package_do_not_deny_it() {
+    run_with(create_config(), async |cluster| {
+        prevent_confirmations(cluster);
+        let (package, successors) = start_successors_beside_liars(cluster, true, 2).await;
+        assert!(!is_assured_by(cluster, successors[0], &package).await);
+        let client = cluster.create_client();
+        let listed = client.list_guarantees(0, 0..EPOCH_SLOTS).await.unwrap();
+        assert_eq!(Vec::from_iter(listed.iter().map(|each| each.package_hash())), [package.hash()]);
+        assert_eq!(client.check_certified(&listed).await.unwrap(), [None]);
+    });
+}
+
+/// Two successors hold an expired report and cannot verify it. With a liar and one honest holder, they
+/// are two thirds for an excluder that has lost its disk.
+#[test]
+fn wiped_validator_admits_no_expired_report_on_the_word_of_unverified_successors() {
+    run_with(create_config(), async |cluster| {
+        let (group, others) = (cluster.get_guarantors(0), list_non_guarantors(cluster, 0));
+        let package = prepare_small(cluster, 0);
+        let guarantee = sign_guarantee(cluster, package.report.clone());
+        let successors = replace_validators(cluster, &others[..2]).await;
+        cluster.restart(successors.clone()).await;
+        let peer = FaultyPeer::start(cluster, group[0]);
+        cluster.wait_slots(2).await;
+        let forgery = Forgery { guarantee, shards: None };
+        peer.distribute(Route::Announcement, from_ref(&forgery)).await;
+        drop(peer);
+        cluster.restart([group[0]]).await;
+        cluster.wait_slots(32).await;
+        let stopped_hosts = [successors[0], successors[1], others[2]];
+        cluster.kill(stopped_hosts);
+        expect_expiry(cluster, &package).await;
+
+        cluster.wait_for_slot(2 * EPOCH_SLOTS + 2).await;
+        cluster.kill([others[0], others[1], group[2]]);
+        let (code, bundle) = (cluster.parameters().code(), package.bundle.encoded());
+        let shards = Some(Arc::new(EncodedPackage::encode(code, bundle, &package.exports)));
+        let peer = FaultyPeer::start(cluster, group[0]);
+        peer.distribute(Route::Listing, &[Forgery { shards, ..forgery }]).await;
+        cluster.wipe_disk(group[1]);
+        cluster.restart(stopped_hosts.into_iter().chain([group[1]])).await;
+        cluster.wait_slots(40).await;
+        assert!(!is_assured_by(cluster, group[1], &package).await);
+    });
 }
 
 /// Lets a package expire whose guarantee all validators had, and replaces two honest excluders. Two
@@ -76,6 +176,7 @@ fn two_successors_of_silent_validators_admit_no_expired_report() {
 #[test]
 fn successors_of_over_a_third_assure_old_packages_once_their_predecessors_return() {
     run_with(create_config(), async |cluster| {
+        prevent_confirmations(cluster);
         let package = certify_small(cluster, 0).await;
         let successors = replace_validators(cluster, &[0, 1, 2]).await;
         cluster.restart(successors.clone()).await;
@@ -229,6 +330,7 @@ fn upgraded_successor_becomes_ready_only_once_it_assures_its_shards() {
 #[test]
 fn upgraded_successors_that_restart_before_a_quorum_is_up_become_complete() {
     run_with(create_config(), async |cluster| {
+        prevent_confirmations(cluster);
         let package = certify_small(cluster, 0).await;
         let successors = replace_validators(cluster, &[0, 1, 2]).await;
         cluster.restart(successors.clone()).await;
@@ -269,6 +371,7 @@ fn uncertified_guarantee_and_a_stopped_validator_do_not_block_a_release() {
 #[test]
 fn successors_that_took_over_on_full_disks_need_no_predecessor_after_a_restart() {
     run_with(create_config(), async |cluster| {
+        prevent_confirmations(cluster);
         let package = certify_small(cluster, 0).await;
         let successors = replace_validators(cluster, &[0, 1, 2]).await;
         cluster.restart(successors.clone()).await;
