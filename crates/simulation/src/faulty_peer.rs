@@ -66,12 +66,18 @@ impl FaultyPeer {
             validator: machine.validator,
             key: machine.get_key(),
             forgeries: Mutex::default(),
+            unsupported_kinds: Mutex::default(),
         });
         let mut server = JoinSet::new();
         server.spawn(responder.clone().serve(endpoint.clone()));
         let others = cluster.list_hosts().filter(|&other| other != host);
         let recipients = others.map(|other| (other, cluster.get_host(other).validator)).collect();
         Self { endpoint, recipients, responder, _server: server }
+    }
+
+    /// Refuses streams of `kinds` from now on, as a release does that lacks them.
+    pub fn set_unsupported_kinds(&self, kinds: &'static [u8]) {
+        *self.responder.unsupported_kinds.lock() = kinds;
     }
 
     /// Sends `forgeries` to every other host over `route`, and serves them from now on. Returns the
@@ -190,6 +196,7 @@ struct Responder {
     validator: ValIndex,
     key: SigningKey,
     forgeries: Mutex<Vec<Forgery>>,
+    unsupported_kinds: Mutex<&'static [u8]>,
 }
 
 impl Responder {
@@ -198,6 +205,10 @@ impl Responder {
         while let Some(Incoming { kind, mut stream, .. }) = endpoint.accept().await {
             let responder = self.clone();
             handlers.spawn(async move {
+                if responder.unsupported_kinds.lock().contains(&kind) {
+                    stream.reset(Refusal::from(Reason::Unsupported).to_stream_code());
+                    return None;
+                }
                 let request = stream.receive_optional(usize::MAX).await.ok()?.unwrap_or_default();
                 match responder.build_reply(kind, &request) {
                     Some(messages) => stream.send_all(messages).await.ok()?,

@@ -134,7 +134,10 @@ impl<'a> SealReader<'a> {
     pub async fn query_index(&self, current_peer: PeerDetails, predecessors: &[Tenure]) {
         let Some(current) = self.query_holder(current_peer.clone(), predecessors.first()).await
         else {
-            return;
+            return self.update(|State { tally, .. }| {
+                let lacks_seals = tally.keys_without_seals.contains(&current_peer.id.0);
+                tally.indices_without_seals_count += usize::from(lacks_seals);
+            });
         };
         let is_own = current_peer.id == self.endpoint.local_id();
         let mut seal = IndexSeal { current, is_own, predecessors: Vec::new() };
@@ -194,7 +197,7 @@ impl<'a> SealReader<'a> {
         let slots = match timeout(REQUEST_TIMEOUT, reply).await.ok()? {
             Ok(former) => former.unverified_slots,
             // An earlier release never verifies its reports.
-            Err(CallError::Refused(refusal)) if refusal.reason == Reason::Unsupported => 0..0,
+            Err(error) if is_unsupported(&error) => 0..0,
             Err(_) => 0..inherited_end,
         };
         Some(KeySeal { unverified_slots: (slots.start, slots.end), ..self.query_key(peer).await? })
@@ -206,7 +209,12 @@ impl<'a> SealReader<'a> {
         }
         let known_digest = self.update(|state| state.tally.get_commonest_digest());
         let request = SealRequest { scope: self.scope.clone(), known_digest };
-        let Seal { mut bounds, digests } = self.call::<GetSeal>(&peer, &request).await?;
+        let reply = call::<GetSeal>(self.endpoint, &peer, self.class, &request);
+        let reply = timeout(REQUEST_TIMEOUT, reply).await.ok()?;
+        if reply.as_ref().is_err_and(is_unsupported) {
+            self.update(|state| state.tally.keys_without_seals.insert(peer.id.0));
+        }
+        let Seal { mut bounds, digests } = reply.ok()?;
         if self.ignores_closures {
             bounds.closed_end = 0;
         }
@@ -279,4 +287,8 @@ impl<'a> SealReader<'a> {
             .ok()?
             .ok()
     }
+}
+
+fn is_unsupported(error: &CallError) -> bool {
+    matches!(error, CallError::Refused(refusal) if refusal.reason == Reason::Unsupported)
 }

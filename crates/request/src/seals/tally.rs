@@ -68,6 +68,10 @@ pub struct SealTally {
     evictable_hash_count: usize,
     /// Whether another index has a seal with unverified slots, or needed a predecessor's answer.
     may_have_unverified: bool,
+    /// The peers that run a release without seals.
+    pub(super) keys_without_seals: BTreeSet<Public>,
+    /// The number of indices whose current holder is one of them.
+    pub(super) indices_without_seals_count: usize,
 }
 
 /// The statements about one anchor slot.
@@ -93,6 +97,8 @@ impl SealTally {
             lists,
             evictable_hash_count: 0,
             may_have_unverified: false,
+            keys_without_seals: BTreeSet::new(),
+            indices_without_seals_count: 0,
         }
     }
 
@@ -135,6 +141,8 @@ impl SealTally {
     /// reader's own. It needs [`with_inheritance_check`](super::SealReader::with_inheritance_check).
     pub fn count_verified_votes(&self, position: ListPosition) -> Votes {
         let mut votes = Votes::default();
+        // A release without seals has stated no exclusion.
+        votes.add(Statement::Open, self.indices_without_seals_count);
         for (seal, &count) in self.index_counts.iter().filter(|(seal, _)| !seal.is_own) {
             if let Some(statement) = self.get_verified_statement(seal, position) {
                 votes.add(statement, count);

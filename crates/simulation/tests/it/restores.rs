@@ -6,7 +6,7 @@ use coreguard_protocol::{
     Slot,
     messages::{SealScope, kind},
 };
-use coreguard_simulation::{Cluster, ClusterConfig, HostIndex, TestPackage};
+use coreguard_simulation::{Cluster, ClusterConfig, FaultyPeer, HostIndex, TestPackage};
 use coreguard_store::{FileSystem, MemoryFileSystem};
 use rand::{Rng, seq::IndexedRandom};
 use tokio::time::sleep;
@@ -168,8 +168,12 @@ fn start_fails_while_read_errors_hide_both_copies_of_the_closure() {
 }
 
 /// Upgrades a successor from 6912f48, whose saved cursor is `lag_slots` behind the takeover, among
-/// peers of that release.
-fn check_successor_of_release_without_seals(lag_slots: Slot) {
+/// peers without seals. `refusing_count` of them say so, and the others do not answer.
+fn check_successor_of_release_without_seals(
+    lag_slots: Slot,
+    refusing_count: u16,
+    is_assurance_expected: bool,
+) {
     run_with(ClusterConfig { epoch_count: 5, ..ClusterConfig::new(1, 6) }, async |cluster| {
         let package = certify_small(cluster, 0).await;
         let takeover_slot = cluster.parameters().get_epoch_start(5);
@@ -179,6 +183,9 @@ fn check_successor_of_release_without_seals(lag_slots: Slot) {
         cluster.wait_for_slot(takeover_slot + 40).await;
         cluster.kill([0]);
         (1..6).for_each(|host| cluster.stall_replies(host, &[kind::GET_SEAL]));
+        let peers =
+            Vec::from_iter((1..=refusing_count).map(|host| FaultyPeer::start(cluster, host)));
+        peers.iter().for_each(|peer| peer.set_unsupported_kinds(&[kind::GET_SEAL]));
         let disk = cluster.get_host(successor).disk.snapshot();
         for name in ["checkpoint", "closed-slots", "inherited-exclusions"] {
             disk.remove(&Path::new("/data/state").join(name)).expect("a state file");
@@ -191,17 +198,17 @@ fn check_successor_of_release_without_seals(lag_slots: Slot) {
         cluster.wait_slots(20).await;
         let (client, request) = (cluster.create_client(), package.report.hash().0);
         let reply = exchange(client.endpoint(), successor, kind::GET_ASSURANCE, &[&request]).await;
-        assert!(reply.is_ok(), "the successor refuses its assurance");
+        assert_eq!(reply.is_ok(), is_assurance_expected, "{reply:?}");
     });
 }
 
 #[test]
 fn successor_of_a_release_without_seals_assures_its_shards_after_its_upgrade() {
-    check_successor_of_release_without_seals(0);
+    check_successor_of_release_without_seals(0, 0, true);
 }
 
 #[test]
-#[should_panic(expected = "the successor refuses its assurance")]
 fn successor_that_is_upgraded_just_after_its_takeover_assures_its_shards() {
-    check_successor_of_release_without_seals(1);
+    check_successor_of_release_without_seals(1, 4, true);
+    check_successor_of_release_without_seals(1, 3, false);
 }
