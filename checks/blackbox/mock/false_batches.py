@@ -3,6 +3,7 @@
 import asyncio
 import random
 import struct
+from contextlib import suppress
 from dataclasses import replace
 
 from aioquic.tls import Epoch
@@ -206,6 +207,17 @@ async def send_malformed_datagrams(coalition: Coalition, mock: Mock) -> None:
     connection.close_socket()
 
 
+async def confirm_key_phase(connection: BatchConnection) -> None:
+    """Waits until a packet with the current keys is acknowledged, as RFC 9001 requires before an
+    update. aioquic does not, and could otherwise skip the phase that the peer has just begun."""
+    keys, secret = connection.quic_connection._cryptos[Epoch.ONE_RTT].send, None
+    # The request that follows shows whether the connection has failed.
+    with suppress(ConnectionError, TimeoutError):
+        while keys.secret not in (secret, None):
+            secret = keys.secret
+            await asyncio.wait_for(connection.ping(), REPLY_TIMEOUT_SECS)
+
+
 async def send_late_tls_messages(coalition: Coalition, mock: Mock) -> None:
     """Updates the keys of a connection, as any QUIC peer may after the handshake. If the validator
     has dialed, it also gets a session ticket."""
@@ -221,6 +233,9 @@ async def send_late_tls_messages(coalition: Coalition, mock: Mock) -> None:
         return
     connection = coalition.rng.choice(dialed or connections)
     quic, connection.has_updated_keys = connection.quic_connection, True
+    await confirm_key_phase(connection)
+    if quic.is_closing():
+        return
     if dialed:
         body = struct.pack(">IIBH", 3_600, 0, 0, 16) + coalition.rng.randbytes(16) + bytes(2)
         quic._crypto_streams[Epoch.ONE_RTT].sender.write(b"\4" + len(body).to_bytes(3) + body)
