@@ -35,7 +35,12 @@ def set_clocks_back(cluster: Cluster) -> None:
         node.command_prefix = cluster.command_prefix
 
 
-def skip_years(load: Load) -> None:
+def skip_years_unassisted(load: Load) -> None:
+    """No operator supplies `--records` or a bootstrap peer. This is an expected failure."""
+    skip_years(load, has_operator=False)
+
+
+def skip_years(load: Load, has_operator: bool = True) -> None:
     """Obtains real receipts, and then starts today's validators. One has its disk of then."""
     cluster, rng = load.cluster, load.create_rng()
     past_builders = Builders(cluster, Trace(), load.builders.files)
@@ -58,11 +63,12 @@ def skip_years(load: Load) -> None:
     cluster.write_desired_state(cluster.final_nodes)
     # No validator has seen these records, and too few of network.json are left to accept an offer.
     kept_node = cluster.final_nodes[-1]
-    kept_node.options = ["--records", f"{AUTHORITY_KEY_FILE}.records"]
+    kept_node.options = ["--records", f"{AUTHORITY_KEY_FILE}.records"] if has_operator else []
     start_nodes(cluster.final_nodes)
     kept_node.options = []
     cluster.start_authority()
-    wait_until_complete(load, "after years of records")
+    if not wait_until_complete(load, "after years of records") and not has_operator:
+        return
     check_old_receipts(load, receipts + schedule.receipts)
     for work in works:
         past_builders.fetch_by_receipt(work, "")
@@ -71,11 +77,13 @@ def skip_years(load: Load) -> None:
             "years: an expired package is not served", not call.is_success, describe_call(call)
         )
     load.run_script(
-        lambda _: wipe_validators_beside_retired_keys(load, receipts + schedule.receipts)
+        lambda _: wipe_validators_beside_retired_keys(
+            load, receipts + schedule.receipts, has_operator
+        )
     )
 
 
-def wait_until_complete(load: Load, condition: str) -> None:
+def wait_until_complete(load: Load, condition: str) -> bool:
     def is_complete() -> bool:
         is_up = all(map(is_ready, load.cluster.final_nodes))
         return is_up and load.get_status().get("incomplete_validators") == []
@@ -88,6 +96,7 @@ def wait_until_complete(load: Load, condition: str) -> None:
         load.get_status(),
     )
     load.record_observation(f"liveness: all are complete {condition}", is_satisfied, evidence)
+    return is_satisfied
 
 
 def check_old_receipts(load: Load, receipts: list[OldReceipt]) -> None:
@@ -108,14 +117,22 @@ def check_old_receipts(load: Load, receipts: list[OldReceipt]) -> None:
     run_concurrently([partial(check_receipt, receipt) for receipt in receipts], VERIFIER_COUNT)
 
 
-def wipe_validators_beside_retired_keys(load: Load, receipts: list[OldReceipt]) -> None:
-    """Mocks hold all but one of the keys in network.json, which every new client asks first."""
-    cluster, roster = load.cluster, load.cluster.final_nodes
-    # The last validator of network.json has no honest peer there.
+def add_bootstrap_peer(cluster: Cluster) -> None:
+    """The last validator of network.json has no honest peer there."""
+    roster = cluster.final_nodes
     arguments = ["--key", f"{roster[0].name}/validator.key", "--address", roster[0].address]
     peer = cluster.run_setup_command(["show-key", *arguments])["peer"]
     with (roster[-1].directory / "config.toml").open("a") as config_file:
         config_file.write(f'bootstrap_peers = ["{peer}"]\n')
+
+
+def wipe_validators_beside_retired_keys(
+    load: Load, receipts: list[OldReceipt], has_operator: bool
+) -> None:
+    """Mocks hold all but one of the keys in network.json, which every new client asks first."""
+    cluster, roster = load.cluster, load.cluster.final_nodes
+    if has_operator:
+        add_bootstrap_peer(cluster)
     load.check_progress("after years of records")
     indices = {node: index for index, node in enumerate(cluster.nodes[:-KEPT_COUNT])}
     run_retired_keys = partial(run_mocks, cluster, load.trace, indices, roster)

@@ -24,6 +24,7 @@ use coreguard_request::{
 };
 use coreguard_runtime::{Backoff, Pool, run_blocking};
 use coreguard_store::StateFiles;
+use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::{sync::Notify, time::sleep};
 
@@ -205,24 +206,24 @@ impl Synchronizer {
         let (parameters, limiter) = (self.chain.parameters(), &tokio::sync::Mutex::default());
         let Range { start: first_slot, end: end_slot } = anchors;
         let request = &ListRequest { first_slot, end_slot, core: None, after: None };
+        let fetch_first_anchor = &move |tenure: Tenure| async move {
+            if tenure.holder.ed25519 == self.chain.own_key {
+                return Some(end_slot);
+            }
+            self.wait_for_query_turn(limiter).await;
+            let page =
+                self.peers.call::<ListGuarantees>(&tenure.holder.to_peer(), request).await.ok()?;
+            Some(
+                page.entries
+                    .first()
+                    .map_or(end_slot, |first| first.anchor_slot.clamp(first_slot, end_slot)),
+            )
+        };
         // Each result is an index's first anchor slot, and whether all its keys have answered.
         let queries =
             self.peers.list_holders_since(first_slot).into_iter().map(|tenures| async move {
-                let mut answers = Vec::new();
-                for tenure in tenures {
-                    if tenure.holder.ed25519 == self.chain.own_key {
-                        answers.push(Some(end_slot));
-                        continue;
-                    }
-                    self.wait_for_query_turn(limiter).await;
-                    let page =
-                        self.peers.call::<ListGuarantees>(&tenure.holder.to_peer(), request).await;
-                    answers.push(page.ok().map(|page| {
-                        page.entries
-                            .first()
-                            .map_or(end_slot, |first| first.anchor_slot.clamp(first_slot, end_slot))
-                    }));
-                }
+                // An index can have many retired keys, and each of them takes a timeout.
+                let answers = join_all(tenures.into_iter().map(fetch_first_anchor)).await;
                 Some((*answers.iter().flatten().min()?, !answers.contains(&None)))
             });
         let mut answers =

@@ -408,3 +408,22 @@ fn predecessor_without_its_volume_may_not_stop_while_its_successor_is_unsure() {
         assert!(!status.replaced_validators[0].may_stop);
     });
 }
+
+#[test]
+fn validators_become_complete_after_an_outage_that_spans_many_tenures() {
+    let mut config = create_config();
+    config.parameters.retention_slots = 2 * EPOCH_SLOTS;
+    run_with(config, async |cluster| {
+        let successors = replace_validators(cluster, &[0; 40]).await;
+        cluster.restart([successors[39]]).await;
+        cluster.wait_slots(4).await;
+        cluster.kill(cluster.list_hosts());
+        cluster.set_clocks_ahead(44 * EPOCH_SLOTS);
+        cluster.restart((1..6).chain([successors[39]])).await;
+        tokio::time::sleep(Duration::from_secs(60)).await;
+        for host in 1..6 {
+            let status = cluster.get_host(host).get_status().unwrap().custody;
+            assert_eq!(status.unsynced_slot_count, 0, "host {host}");
+        }
+    });
+}
