@@ -118,9 +118,10 @@ fn wiped_validator_admits_no_expired_report_on_the_word_of_unverified_successors
         peer.distribute(Route::Announcement, from_ref(&forgery)).await;
         drop(peer);
         cluster.restart([group[0]]).await;
-        cluster.wait_slots(32).await;
+        cluster.wait_slots(6).await;
         let stopped_hosts = [successors[0], successors[1], others[2]];
         cluster.kill(stopped_hosts);
+        cluster.wait_slots(26).await;
         expect_expiry(cluster, &package).await;
 
         cluster.wait_for_slot(2 * EPOCH_SLOTS + 2).await;
