@@ -13,3 +13,5 @@ A single notice at the admission was rejected: it comes before two thirds have t
 **Cost.** While a report stays undecided, each holder sends two requests per interval to each excluder, and each excluder runs one more round.
 
 **What remains.** The notes are in memory, at most 256 per peer, and name only excluders that a round has read. The sweep finds the rest. An excluder calls itself complete until the announcement has had its effect, which takes a few round intervals.
+
+**Why that delay stays.** Other validators certify the report without the excluder, which is in the same state before and after until a message reaches it. It could call itself incomplete while anyone lists a report that it has excluded, but a split lasts until retention ends, and would [block replacements](bug-split-report-blocks-release.md) again. Repair could wait for every excluder, but then one that is down stops it. A quarantined copy of each split report would pass `complete_validator_has_a_package_as_soon_as_repair_has_certified_it`, but not help an excluder that has not heard of the report, which is the original case. None was built.

@@ -11,3 +11,5 @@ The black-box profile `years` found it, with seed 9109 at 44d5cad. Only the auth
 **Test.** `schedule_that_every_validator_has_lost_is_restored_from_the_records_file`. It was not run without the fix, where its option does not exist.
 
 **Cost.** One option, and a manual step in a recovery that the authority's offer used to perform.
+
+**Expected failure.** `procedures/lost_schedule_needs_operator` runs the former `years`, without `--records` and without a bootstrap peer, as the profile `years-unassisted`.

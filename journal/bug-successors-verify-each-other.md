@@ -12,7 +12,7 @@ The first conclusion was that no rule can avoid this, since all honest excluders
 
 **Rejected.** Quarantining each report that lacks verified statements turns `Held` into `Absent` at all those successors, and two thirds of them would then deny a certified report.
 
-**Tests.** `two_successors_of_silent_validators_admit_no_expired_report`, `statement_is_verified_only_if_it_covers_the_earlier_holders` and `model_detects_unverified_successors_that_count_each_other`. The model now allows any number of silent predecessors, with six and nine validators. It does not combine them with lost disks. `successors_of_over_a_third_assure_old_packages_once_their_predecessors_return` covers the end of the wait.
+**Tests.** `two_successors_of_silent_validators_admit_no_expired_report`, `statement_is_verified_only_if_it_covers_the_earlier_holders` and `model_detects_unverified_successors_that_count_each_other`. The model now allows any number of silent predecessors, with six and nine validators. [A later fix](bug-liars-make-successors-deny-package.md) combines them with lost disks. `successors_of_over_a_third_assure_old_packages_once_their_predecessors_return` covers the end of the wait.
 
 **Cost.** That wait, and one more request per successor when a successor reads inherited slots.
 

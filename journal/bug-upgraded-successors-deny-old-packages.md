@@ -8,4 +8,6 @@ An independent tester of upgrades found it, with `upgrade/upgraded_successors_de
 
 **Test.** `successor_of_a_release_without_seals_assures_its_shards_after_its_upgrade`.
 
-**What remains open.** Those releases save that cursor every 32 slots, and only for settled slots. A successor that is upgraded within that lag of its takeover still refuses until two thirds are upgraded. A margin was rejected, because it would also skip the inheritance from an upgraded predecessor whose term ends just after the upgrade. `successor_that_is_upgraded_just_after_its_takeover_assures_its_shards` is the expected failure.
+**An upgrade just after the takeover.** Those releases save that cursor every 32 slots, and only for settled slots, so a successor that was upgraded within that lag still refused. A margin was rejected, because it would also skip the inheritance from an upgraded predecessor whose term ends just after the upgrade. Instead, a peer that refuses CE 214 as `Unsupported` now counts as not having excluded the report. A liar could say that with a seal too, and silence still counts for nothing.
+
+`successor_that_is_upgraded_just_after_its_takeover_assures_its_shards` fails without that. Its peers used to stall, and now refuse as those releases do. It also requires that three refusals of six do not suffice. This part was not run against a real 6912f48.

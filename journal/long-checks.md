@@ -14,7 +14,7 @@ All runs used dev-profile binaries on one host with 32 CPUs, whose load average 
 | 7f138e5 | 9109 | `years` with `node --records` | Stopped, because a wiped validator never regained the schedule |
 | 7414cc3 | 9109 | `years`, also with a bootstrap peer | One check fails |
 
-**`years`** found `bug-lost-schedule-cannot-be-restored.md`. Its last original validator now has the bootstrap peer that the changelog requires, and old receipts are verified concurrently. It still fails: all six validators are ready but incomplete 60 s after their first start. They were complete after both later wipes. The suspected cause is that the profile's predecessors never run and are not declared lost, but that was not tested.
+**`years`** found `bug-lost-schedule-cannot-be-restored.md`. Its last original validator now has the bootstrap peer that the changelog requires, and old receipts are verified concurrently. It still fails: all six validators are ready but incomplete 60 s after their first start. They were complete after both later wipes. The suspected cause is that the profile's predecessors never run and are not declared lost, but that was not tested. The [real cause](bug-retired-keys-delay-completeness.md) was found later.
 
 **`expiry`** had two outdated checks.
 
