@@ -12,7 +12,7 @@ A report that nobody has counted still goes into quarantine, but is not denied. 
 
 **A second cause.** The model had never combined silent predecessors with lost disks. Once it did, a wiped excluder admitted an expired report on the word of unverified successors, and then helped to verify them. Every validator now counts only verified statements towards the two thirds that have not excluded a report. `docs/guarantees.md` drops both conditions on replaced validators.
 
-**Tests.** These fail without the fix: `successors_of_silent_validators_assure_a_certified_package_that_liars_exclude`, `successors_that_cannot_verify_a_certified_package_do_not_deny_it` and `wiped_validator_admits_no_expired_report_on_the_word_of_unverified_successors`. The model has both new rules and a mutation of each. It combines them with lost disks for six validators, and checks nine without. Three older tests of `takeovers.rs` now prevent the counts, or they would no longer reach the verification.
+**Tests.** These fail without the fix: `successors_of_silent_validators_assure_a_certified_package_that_liars_exclude`, `successors_that_cannot_verify_a_certified_package_do_not_deny_it` and `wiped_validator_admits_no_expired_report_on_the_word_of_unverified_successors`. The model has both new rules and a mutation of each. It combines them with lost disks for six validators, and checks nine without. Nine with lost disks was stopped after 30 minutes, unfinished and without a violation. Three older tests of `takeovers.rs` now prevent the counts, or they would no longer reach the verification.
 
 **Cost.** Every validator that reads a successor's seal of inherited slots first sends it CE 238. A validator that lacks an uncounted report may wait for a successor's verification. A successor with a counted history reads fewer seals.
 

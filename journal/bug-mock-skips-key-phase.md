@@ -8,4 +8,6 @@ A reviewer of the changed tests saw it once: 1 of 57 requests after a key update
 
 **Fix.** The mock first waits until a ping with the current keys is acknowledged. The assertion and its timeout are unchanged, and there is no separate test.
 
-**Open.** The check still failed in three of four runs on a saturated host, so the symptom has another cause too.
+**The likelier cause.** With that fix, the check still failed in four of seven runs on a saturated host. Six of them had tracing and twice the rate of updates. The mock's event loop falls behind: at the one failure with socket statistics, its own socket had 5.9 MB unread and 639 drops, and its round trip took 4 s. A request without any TLS message took 7 s in those runs. aioquic also discards the old keys at once, and with them every packet in that backlog, 142 in this case.
+
+So the timeout of 8 s includes the mock's own delay. It is unchanged, and the profile can still fail on a saturated host.

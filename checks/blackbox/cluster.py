@@ -1,6 +1,7 @@
 """A network on loopback, set up with the commands that an operator would use."""
 
 import json
+import os
 import random
 import select
 import signal
@@ -16,7 +17,7 @@ from .history import Call, History, Outage
 from .namespaces import PRIVATE_HOST
 
 # Below the kernel's ephemeral range, so that no client takes the port of a killed validator.
-BASE_PORT = 21_000
+BASE_PORT = int(os.environ.get("BASE_PORT", 21_000))
 COMMAND_TIMEOUT_SECS = 90
 START_TIMEOUT_SECS = 30
 HORIZON_ARGUMENTS = ["--horizon-epochs", "2"]
