@@ -1,6 +1,5 @@
 """A new Python follower raises `ExpiredCursorError` before its first package, without a fault."""
 
-import json
 import os
 import sys
 import time
