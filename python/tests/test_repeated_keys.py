@@ -21,6 +21,7 @@ from coreguard.failover import wait_for_signable_slot
 from coreguard.merkle import _get_siblings, get_segment_shard_count
 from coreguard.network import Parameters
 from coreguard.refutation import check_reproduced
+from coreguard.search import _resolve_dispute
 from coreguard.survey import Survey
 from coreguard.transport import Connection, get_alpn
 
@@ -339,6 +340,28 @@ async def test_report_with_proven_mappings_wins_over_an_unrefuted_one(
         return True
 
     with patch("coreguard.search.check_reproduced", check_report):
+        assert (await client.find_guarantee(package.hash)).report == child
+
+
+async def test_false_mappings_do_not_repeat_the_dispute_of_a_parent(devnet, client, report):
+    package = devnet.build_package(CORE, b"child", imports=[Import(report.package_hash, 0, True)])
+    child = (await client.submit_package(package)).report
+    mappings = ((report.package_hash, bytes(32)),)
+    candidates = (sign_false_report(devnet, child, nonce, mappings=mappings) for nonce in range(3))
+    await push_shards(devnet, [sign_false_report(devnet, report), *candidates])
+
+    async def check_report(peers, report):
+        return report.package_hash == package.hash or await check_reproduced(peers, report)
+
+    def resolve_correct_last(peers, guarantees, ancestors):
+        guarantees = sorted(guarantees, key=lambda each: each.report == child)
+        return _resolve_dispute(peers, guarantees, ancestors)
+
+    with (
+        patch("coreguard.search.check_reproduced", check_report),
+        patch("coreguard.search._resolve_dispute", resolve_correct_last),
+        patch("coreguard.search._MAX_DISPUTE_COUNT", 2),
+    ):
         assert (await client.find_guarantee(package.hash)).report == child
 
 

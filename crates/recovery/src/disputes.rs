@@ -7,7 +7,8 @@ use std::{
 
 use coreguard_network::TrafficClass;
 use coreguard_protocol::{
-    Package, VerifiedBundle, VerifiedGuarantee, WorkReportHash, messages::GuaranteeKey,
+    Package, SegmentTreeRoot, VerifiedBundle, VerifiedGuarantee, WorkPackageHash, WorkReportHash,
+    messages::GuaranteeKey,
 };
 use coreguard_refine::{BuilderAuthorizer, Refiner, compute_report};
 use coreguard_runtime::{Pool, run_blocking};
@@ -47,12 +48,14 @@ impl Recovery {
             if !has_equal_mappings {
                 self.sort_by_mappings(&mut candidates).boxed().await;
             }
-            let mut remaining_count = MAX_ANCESTOR_COUNT;
+            let (mut remaining_count, mut proofs) = (MAX_ANCESTOR_COUNT, BTreeMap::new());
             for guarantee in candidates {
                 let verdict = self.check_reproduced(guarantee, guarantees, refiner).await;
                 if verdict == Some(true)
                     && (has_equal_mappings
-                        || self.prove_mappings(guarantee, refiner, &mut remaining_count).await)
+                        || self
+                            .prove_mappings(guarantee, refiner, &mut remaining_count, &mut proofs)
+                            .await)
                 {
                     return Some(guarantee);
                 }
@@ -62,7 +65,9 @@ impl Recovery {
             for &(guarantee, verdict) in &unrefuted {
                 if verdict == Some(true)
                     && (unrefuted.len() == 1
-                        || self.prove_mappings(guarantee, refiner, &mut remaining_count).await)
+                        || self
+                            .prove_mappings(guarantee, refiner, &mut remaining_count, &mut proofs)
+                            .await)
                 {
                     return Some(guarantee);
                 }
@@ -113,10 +118,13 @@ impl Recovery {
         guarantee: &'a VerifiedGuarantee,
         refiner: &'a Arc<dyn Refiner>,
         remaining_count: &'a mut usize,
+        proofs: &'a mut BTreeMap<(WorkPackageHash, SegmentTreeRoot), bool>,
     ) -> BoxFuture<'a, bool> {
         Box::pin(async move {
             // Each entry has a mapping, and the reproduced reports that may still prove it.
-            let (mut stack, mut proofs) = (vec![(None, vec![guarantee.clone()])], BTreeMap::new());
+            let mut stack = vec![(None, vec![guarantee.clone()])];
+            // Candidates share what is proven. A failure may be due to an outage or `remaining_count`.
+            proofs.retain(|_, is_proven| *is_proven);
             while let Some((mapping, reports)) = stack.last_mut() {
                 let Some(report) = reports.last() else {
                     stack.pop();

@@ -5,7 +5,7 @@ therefore list it, and any two thirds include one of those. See "Repeated keys" 
 """
 
 import asyncio
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Sequence
 from contextlib import aclosing, suppress
 from functools import partial
 
@@ -24,16 +24,25 @@ from .survey import Survey
 from .transport import Connection
 
 # Guarantors can dispute each package of a chain, and each such dispute nests a further search.
-_MAX_DISPUTE_COUNT = 10
+_MAX_DISPUTE_COUNT = 100
 # Ends the refining of a long chain of ancestors.
 _ANCESTORS_TIMEOUT_SECS = 240
 
 
+class _Ancestors:
+    """What all candidates and nested disputes of one search share, so that none repeats it."""
+
+    def __init__(self) -> None:
+        self.reproduced_reports: dict[bytes, Report | None] = {}
+        self.dispute_count = 0
+        self.deadline = asyncio.get_running_loop().time() + _ANCESTORS_TIMEOUT_SECS
+
+
 async def find_guarantee(peers: Peers, package_hash: bytes) -> Guarantee:
-    return await _search_guarantee(peers, package_hash, iter(range(_MAX_DISPUTE_COUNT)))
+    return await _search_guarantee(peers, package_hash, _Ancestors())
 
 
-async def _search_guarantee(peers: Peers, package_hash: bytes, permits: Iterator[int]) -> Guarantee:
+async def _search_guarantee(peers: Peers, package_hash: bytes, ancestors: _Ancestors) -> Guarantee:
     """Runs a lookup, and a survey unless over a third of the indices return one sole report."""
     parameters = peers.network.parameters
     first_slot = parameters.get_first_retained_slot(parameters.get_current_slot())
@@ -75,7 +84,7 @@ async def _search_guarantee(peers: Peers, package_hash: bytes, permits: Iterator
             f"package 0x{package_hash.hex()} is unknown: its only report is false"
         )
     try:
-        return await _ReportSelector(peers, holders, package_hash, permits).select_guarantee()
+        return await _ReportSelector(peers, holders, package_hash, ancestors).select_guarantee()
     except UnavailableError as error:
         if not has_reply:
             raise UnavailableError(
@@ -108,10 +117,11 @@ async def _rebuild_header(peers: Peers, holders: Iterable[Holder], report: Repor
 
 
 async def _resolve_dispute(
-    peers: Peers, guarantees: Sequence[Guarantee], permits: Iterator[int]
+    peers: Peers, guarantees: Sequence[Guarantee], ancestors: _Ancestors
 ) -> Guarantee:
     """Returns the only unrefuted one, or one that is reproduced and has proven mappings."""
-    if next(permits, None) is None:
+    ancestors.dispute_count += 1
+    if ancestors.dispute_count > _MAX_DISPUTE_COUNT:
         raise UnavailableError(f"over {_MAX_DISPUTE_COUNT} packages of its chain are disputed")
     unrefuted = []
     for guarantee in guarantees:
@@ -125,23 +135,27 @@ async def _resolve_dispute(
     for guarantee, is_reproduced in unrefuted:
         with suppress(UnavailableError):
             if len(unrefuted) == 1 or (
-                is_reproduced and await _prove_mappings(peers, guarantee.report, permits)
+                is_reproduced and await _prove_mappings(peers, guarantee.report, ancestors)
             ):
                 return guarantee
     raise UnavailableError(f"guarantors of core {guarantees[0].report.core} signed two reports")
 
 
-async def _prove_mappings(peers: Peers, report: Report, permits: Iterator[int]) -> bool:
-    """Refines every ancestor by hash. Each disputed one takes one of `permits`.
+async def _prove_mappings(peers: Peers, report: Report, ancestors: _Ancestors) -> bool:
+    """Refines every ancestor by hash.
 
     A sole report of one proves nothing, since the correct one may never have been certified.
     """
-    loop, pending, visited = asyncio.get_running_loop(), list(report.mappings), set(report.mappings)
-    deadline = loop.time() + _ANCESTORS_TIMEOUT_SECS
-    while pending and loop.time() < deadline:
+    pending, visited = list(report.mappings), set(report.mappings)
+    reproduced_reports = ancestors.reproduced_reports
+    while pending and asyncio.get_running_loop().time() < ancestors.deadline:
         package_hash, root = pending.pop(0)
-        parent = (await _search_guarantee(peers, package_hash, permits)).report
-        if parent.segments_root != root or not await check_reproduced(peers, parent):
+        if package_hash not in reproduced_reports:
+            found = (await _search_guarantee(peers, package_hash, ancestors)).report
+            is_reproduced = await check_reproduced(peers, found)
+            reproduced_reports[package_hash] = found if is_reproduced else None
+        parent = reproduced_reports[package_hash]
+        if parent is None or parent.segments_root != root:
             return False
         pending += set(parent.mappings) - visited
         visited.update(parent.mappings)
@@ -152,9 +166,9 @@ class _ReportSelector:
     """Compares the reports of a survey with the package itself."""
 
     def __init__(
-        self, peers: Peers, holders: Sequence[Holder], package_hash: bytes, permits: Iterator[int]
+        self, peers: Peers, holders: Sequence[Holder], package_hash: bytes, ancestors: _Ancestors
     ) -> None:
-        self._permits = permits
+        self._ancestors = ancestors
         self._peers = peers
         self._package_hash = package_hash
         self._survey = Survey(peers, holders, package_hash)
@@ -202,7 +216,7 @@ class _ReportSelector:
             if guarantee.report.matches_package(header):
                 matches.append(guarantee)
         if len(matches) > 1:
-            return await _resolve_dispute(self._peers, matches, self._permits)
+            return await _resolve_dispute(self._peers, matches, self._ancestors)
         if not matches:
             raise UnavailableError("no report that over a third of the validators hold matches it")
         return matches[0]
