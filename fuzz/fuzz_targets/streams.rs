@@ -126,7 +126,10 @@ fn build_seeds() -> Vec<Vec<u8>> {
         (&[kind::CONFIRM_HOLDINGS], &[&(position, position, vec![core], [0_u8; 32]).encode()]),
         (&[kind::SURVEY_KEY], &[&(GuaranteeKey::Package(package.hash()), position).encode()]),
         (&[kind::CHECK_REPEATED_HASHES], &[&(0_u32, package.hash()).encode()]),
-        (&[kind::FIND_EXPIRED_ROOTS], &[&vec![(GuaranteeKey::Package(package.hash()), 0_u16, 0_u32)].encode()]),
+        (
+            &[kind::FIND_EXPIRED_ROOTS],
+            &[&vec![(GuaranteeKey::Package(package.hash()), 0_u16, 0_u32)].encode()],
+        ),
         (&[kind::GET_PACKAGE], &[&(package.hash(), guarantee.erasure_root()).encode()]),
         (&[kind::EXCHANGE_ADDRESSES], &[&(Some(build_announcement()), Some([0_u8; 32])).encode()]),
         (&[kind::GET_CORE_QUEUE], &[&core.encode()]),
