@@ -20,6 +20,7 @@ use coreguard_runtime::{Pool, run_blocking};
 use coreguard_store::StateFiles;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
+use rand::Rng;
 use tokio::time::sleep;
 
 use super::{Synchronizer, progress::load_state, revision::CONCURRENT_QUERY_COUNT, seals::Closure};
@@ -138,6 +139,9 @@ impl Synchronizer {
 
     pub(super) async fn count_certified(self: Arc<Self>) {
         let (seals, mut retry_slot) = (&self.custody.seals, 0);
+        // A count asks every validator, so those that start together must not count together.
+        let phase = self.chain.create_rng("certification").random();
+        sleep((self.get_round_interval() / 2).mul_f64(phase)).await;
         loop {
             sleep(self.get_round_interval() / 2).await;
             // A backfill needs the round lock and the disk more urgently.

@@ -1,7 +1,7 @@
 //! Asks the peers about their disks and clocks, and about the packages whose quorum is not confirmed.
 //! Only guarantors receive assurances, so a validator has no other evidence for most cores.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, mem::take, sync::Arc, time::Duration};
 
 use coreguard_node::Node;
 use coreguard_protocol::{
@@ -62,8 +62,11 @@ impl Monitor {
     /// Must run on the node's executor.
     pub async fn run_surveys(self, node: Arc<Node>) {
         let validator_count = u32::from(node.schedule().parameters().validator_count);
+        // A survey asks every validator, so those that start together must not survey together.
+        let mut turn_offset = u32::from(node.get_status().validator_index.unwrap_or(0));
         loop {
-            let idle_interval = IDLE_INTERVAL_PER_VALIDATOR * validator_count;
+            let idle_interval =
+                IDLE_INTERVAL_PER_VALIDATOR * (validator_count + take(&mut turn_offset));
             let is_requested = timeout(idle_interval, self.survey_request.notified()).await.is_ok();
             if is_requested || !node.get_status().is_overloaded {
                 self.survey_peers(&node).await;

@@ -1,10 +1,20 @@
-//! What a validator says about slots without a package.
+//! What a validator does and says in slots without a package.
 
-use coreguard_protocol::Parameters;
+use std::{
+    collections::BTreeMap,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use bytes::Bytes;
+use coreguard_network::{Interceptor, MessageContext};
+use coreguard_node::Environment;
+use coreguard_protocol::{Parameters, Public, messages::kind};
 use jsonrpsee::{
     core::client::{ClientT, SubscriptionClientT},
     rpc_params,
 };
+use parking_lot::Mutex;
 use serde_json::{Value, json};
 
 use crate::fixture::*;
@@ -43,5 +53,32 @@ async fn syncing_validator_calls_no_cell_empty() {
         assert!(!dashboard.to_string().contains("\"empty\""), "{dashboard}");
         // The server admits 100 calls per second.
         tokio::time::sleep(std::time::Duration::from_millis(15)).await;
+    }
+}
+
+/// Records when each validator first gets a peer's custody status.
+#[derive(Default)]
+struct SurveyRecorder(Mutex<BTreeMap<Public, Instant>>);
+
+impl Interceptor for SurveyRecorder {
+    fn intercept(&self, context: &MessageContext, message: Bytes) -> Option<Bytes> {
+        if context.kind == kind::GET_CUSTODY_STATUS && !context.is_initiator {
+            self.0.lock().entry(context.peer.0).or_insert_with(Instant::now);
+        }
+        Some(message)
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn validators_that_start_together_survey_in_turn() {
+    let (start, recorder) = (Instant::now(), Arc::new(SurveyRecorder::default()));
+    let environments = bind_environments()
+        .map(|environment| Environment { interceptor: Some(recorder.clone()), ..environment });
+    let test = TestNetwork::start_nodes(build_parameters(), environments, 6).await;
+    wait_until(async || recorder.0.lock().len() == test.nodes.len()).await;
+    for (turn, node) in (6..).zip(&test.nodes) {
+        // A slow machine only delays a survey, so the lower bound always holds.
+        let delay = recorder.0.lock()[&node.public_key()] - start;
+        assert!(delay >= Duration::from_millis(500) * turn, "{turn}: {delay:?}");
     }
 }

@@ -3,6 +3,7 @@
 #![allow(clippy::unwrap_used, reason = "a panic fails the test")]
 
 mod capacity;
+mod common_start;
 mod floods;
 
 use std::{
