@@ -80,6 +80,8 @@ pub const PEER_REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 pub const MIN_CLOCK_POLL_DURATION: Duration = Duration::from_millis(300);
 /// The longest delay before a clock poll without a verdict is repeated.
 pub const MAX_CLOCK_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// The time between two repeated queries for a floor, of all validators together.
+pub const REPEATED_QUERY_INTERVAL: Duration = Duration::from_micros(20);
 /// How often a waiter for a confirmed time reads the clock.
 pub const CLOCK_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -94,6 +96,8 @@ pub const STALLED_COMMIT_AGE: Duration = Duration::from_secs(1);
 /// A longer commit slows background work, by `COMMIT_TIME_PER_DELAY` for each unit of queueing delay.
 pub const HEALTHY_COMMIT_TIME: Duration = Duration::from_millis(150);
 pub const COMMIT_TIME_PER_DELAY: u32 = 20;
+/// Each this much of the relays' time beyond `healthy_relay_time` counts as one unit of queueing delay.
+pub const RELAY_TIME_PER_DELAY: u32 = 60;
 /// A healthy executor's timers are late by up to this much, even beside a refine on the same CPU.
 pub const HEALTHY_LAG: Duration = Duration::from_millis(3);
 /// At this queueing delay, timeouts double and a lead admits one package at a time.
@@ -116,6 +120,8 @@ pub const UNLOCK_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 /// Short slots do not make a link or a disk faster.
 const MIN_PUSH_TIMEOUT: Duration = Duration::from_secs(6);
+/// A relayed shard takes two round trips, which may be intercontinental, and a commit.
+const RELAYED_PATH_TIME: Duration = Duration::from_millis(650);
 const FORWARD_INTERVAL_PER_VALIDATOR: Duration = Duration::from_micros(20);
 /// Covers the scheduling delays of two guarantors.
 const MIN_FORWARD_DELAY: Duration = Duration::from_millis(20);
@@ -156,6 +162,10 @@ pub struct Timing {
     pub relayed_forward_interval: Duration,
     /// The first delay after a push that a relay did not complete.
     pub relay_retry_delay: Duration,
+    /// Relays that are not overloaded answer within this time, even for a row with dead members.
+    pub healthy_relay_time: Duration,
+    /// How long the relays' time for one package counts. It covers the time until the core's next.
+    pub relay_delay_lifetime: Duration,
     /// After the quorum, how long a guarantor leaves a shard to the guarantor before it in rank.
     pub backup_delay: Duration,
     /// How long a scatter lasts without a quorum.
@@ -174,6 +184,7 @@ impl Timing {
     pub fn new(parameters: &Parameters) -> Self {
         let slot = parameters.slot_duration();
         let forward_interval = FORWARD_INTERVAL_PER_VALIDATOR * parameters.validator_count.into();
+        let relay_interval = slot / 14;
         let timing = Self {
             slot,
 
@@ -188,9 +199,11 @@ impl Timing {
             forward_delay: MIN_FORWARD_DELAY.max(2 * forward_interval),
             push_timeout: MIN_PUSH_TIMEOUT.max(slot),
             push_retry_delay: slot / 24,
-            relay_interval: slot / 14,
+            relay_interval,
             relayed_forward_interval: slot / 56,
             relay_retry_delay: slot / 4,
+            healthy_relay_time: 2 * relay_interval + RELAYED_PATH_TIME,
+            relay_delay_lifetime: slot * 2,
             backup_delay: slot / 6,
             scatter_timeout: slot * SCATTER_SLOTS,
             scatter_linger: slot * 2,

@@ -18,7 +18,7 @@ use coreguard_request::{
     Decision, Fanout,
     methods::{GetNetworkTime, GetNodeStatus},
 };
-use coreguard_runtime::{Clock, TokioClock, run_durable_write};
+use coreguard_runtime::{Backoff, Clock, TokioClock, run_durable_write};
 use coreguard_store::{SigningLog, StateFiles};
 use parking_lot::Mutex;
 use rand::Rng;
@@ -32,7 +32,7 @@ use super::{
 use crate::{
     request::{Call, RequestError},
     supervisor::Supervisor,
-    timing::{CLOCK_CHECK_INTERVAL, MIN_CLOCK_POLL_DURATION},
+    timing::{CLOCK_CHECK_INTERVAL, MIN_CLOCK_POLL_DURATION, REPEATED_QUERY_INTERVAL},
 };
 
 /// The floor and the clock's offset in milliseconds, as of shortly before the newest slot.
@@ -182,11 +182,15 @@ impl FloorKeeper {
         loop {
             let (mut poll, mut retry_index) = (Poll::new(&self.chain), 0);
             while !self.chain.agreement.is_irreversible() {
+                let mut pending_count = 0;
                 if self.peers.is_connected_to_two_thirds() {
                     let is_advanced = self.run_round(&mut poll, retry_index, &mut rng).await;
                     retry_index = if is_advanced { 0 } else { retry_index + 1 };
+                    pending_count = (self.peers.count_connections().connected_count)
+                        .saturating_sub(poll.count_peers(|reading| reading.is_floor_equal));
                 }
-                sleep(BACKOFF.get_delay(retry_index, self.chain.own_key)).await;
+                let (parameters, key) = (self.chain.parameters(), self.chain.own_key);
+                sleep(get_round_delay(parameters, pending_count, retry_index, key)).await;
             }
             sleep(CLOCK_CHECK_INTERVAL).await;
             *self.resume_floor.lock() = self.get_proven_floor();
@@ -385,6 +389,21 @@ impl FloorKeeper {
     }
 }
 
+/// Returns the delay before a round that asks `pending_count` peers again. After a common start, all
+/// validators wait for each other, and their rounds must leave the CPU time to save the floors.
+fn get_round_delay(
+    parameters: &Parameters,
+    pending_count: usize,
+    retry_index: u32,
+    seed: Public,
+) -> Duration {
+    let max_delay =
+        REPEATED_QUERY_INTERVAL * u32::from(parameters.validator_count) * pending_count as u32;
+    let backoff = Backoff::new(max_delay / 4, max_delay);
+    let paced_delay = retry_index.checked_sub(1).map(|index| backoff.get_delay(index, seed));
+    BACKOFF.get_delay(retry_index, seed).max(paced_delay.unwrap_or_default())
+}
+
 /// The limit lets any two times be added, or subtracted as `i64`, whatever floor the disk held.
 pub(super) fn to_milliseconds(duration: Duration) -> u64 {
     duration.as_millis().min(i64::MAX as u128) as u64
@@ -418,5 +437,20 @@ mod tests {
         };
         let network_time = start_time + Duration::from_secs(2);
         assert_eq!(poll.get_max_signed_time(&parameters), network_time + MAX_CLOCK_SKEW);
+    }
+
+    #[test]
+    fn repeated_rounds_are_paced_by_the_requests_of_all_validators() {
+        let get_delay_ms = |validator_count, pending_count, retry_index| {
+            let parameters = Parameters::new(validator_count, Duration::ZERO);
+            let key = coreguard_protocol::SigningKey::new([1; 32]).public();
+            get_round_delay(&parameters, pending_count, retry_index, key).as_millis()
+        };
+        assert!((3_900..5_300).contains(&get_delay_ms(1_023, 1_022, 1)));
+        assert!((15_600..21_000).contains(&get_delay_ms(1_023, 1_022, 9)));
+        // A round that follows progress, asks few peers or is in a small network does not wait.
+        assert!(get_delay_ms(1_023, 1_022, 0) <= 50);
+        assert!(get_delay_ms(1_023, 10, 1) <= 100);
+        assert!(get_delay_ms(24, 23, 1) <= 100);
     }
 }

@@ -119,6 +119,10 @@ impl ScatterPlan {
         self.quorum_instant
     }
 
+    pub fn median_instant(&self) -> Option<Instant> {
+        self.median_instant
+    }
+
     pub fn poll(&mut self, now: Instant, view: &impl ScatterView) -> Actions {
         self.observe(now, view);
         let (mut actions, mut ready) = (Actions::default(), Vec::new());

@@ -134,6 +134,14 @@ impl<'a> Pusher<'a> {
         let Distributor { chain, endpoint, supervisor, .. } = self.distributor;
         let holders = self.get_holders()?;
         let is_unreachable = |peer: &PeerDetails| endpoint.get_peer_state(&peer.id).is_unreachable;
+        // Without a quorum, every package would repeat the shards of the same dead validators.
+        if rank > 0
+            && validators
+                .iter()
+                .all(|&index| is_unreachable(&holders.get_validator(index).to_peer()))
+        {
+            return Err(Reason::Timeout.into());
+        }
         let candidates = Rows::new(chain.parameters()).list_relays(validators[0], holders.index());
         let reachable_relays = candidates
             .map(|index| holders.get_validator(index).to_peer())

@@ -70,7 +70,7 @@ impl Distributor {
         let mut assurances = collector.subscribe();
         let is_finished = |set: &AssuranceSet| set.is_complete() && set.is_settled();
         loop {
-            let now = Instant::now();
+            let (now, had_median) = (Instant::now(), plan.median_instant().is_some());
             let actions = plan.poll(
                 now,
                 &View {
@@ -79,6 +79,9 @@ impl Distributor {
                     load: &self.load,
                 },
             );
+            if is_relayed && !had_median && plan.median_instant().is_some() {
+                self.load.record_relay_time(now - start);
+            }
             let (class, deadline) = match plan.quorum_instant() {
                 Some(instant) => (TrafficClass::Reads, instant + timing.scatter_linger),
                 None => (TrafficClass::Shards, task.deadline.min(start + timing.scatter_timeout)),

@@ -1,4 +1,5 @@
-//! Measures the node's queueing delay, from late timers and long commits, and derives limits from it.
+//! Measures the node's queueing delay, from late timers, long commits and slow relays, and derives
+//! limits from it.
 //!
 //! As the delay grows, background work slows down first. Timeouts then lengthen, and a lead admits
 //! fewer packages at a time. No limit has a threshold at which all validators would change their
@@ -13,7 +14,8 @@ use tokio::time::{Instant, sleep, sleep_until};
 use super::{Urgency, retry::RetryBudget};
 use crate::timing::{
     BACKLOG_DELAY, COMMIT_TIME_PER_DELAY, HEALTHY_COMMIT_TIME, HEALTHY_LAG, LAG_SAMPLE_INTERVAL,
-    MAX_SAMPLED_LAG, OVERLOAD_DELAY, RETRY_COST_DELAY, STALLED_COMMIT_AGE,
+    MAX_SAMPLED_LAG, OVERLOAD_DELAY, RELAY_TIME_PER_DELAY, RETRY_COST_DELAY, STALLED_COMMIT_AGE,
+    Timing,
 };
 
 /// The moving average forgets a sample after about this many.
@@ -22,22 +24,28 @@ const SMOOTHING: u32 = 4;
 const BACKGROUND_INTERVAL_FACTOR: u32 = 20;
 
 pub struct LoadMonitor {
+    timing: Timing,
     retries: RetryBudget,
     mean_lag: Mutex<Duration>,
     commit_start: Mutex<Option<Instant>>,
     /// The end of the last commit, and its duration.
     last_commit: Mutex<Option<(Instant, Duration)>>,
+    /// When relays last answered for a package, and the queueing delay that their time implies.
+    last_relay_delay: Mutex<Option<(Instant, Duration)>>,
     background_queue: tokio::sync::Mutex<()>,
 }
 
 impl LoadMonitor {
     pub fn new(parameters: &Parameters) -> Self {
-        let (mean_lag, commit_start, last_commit, background_queue) = Default::default();
+        let (mean_lag, commit_start, last_commit, last_relay_delay, background_queue) =
+            Default::default();
         Self {
+            timing: Timing::new(parameters),
             retries: RetryBudget::new(parameters),
             mean_lag,
             commit_start,
             last_commit,
+            last_relay_delay,
             background_queue,
         }
     }
@@ -65,9 +73,20 @@ impl LoadMonitor {
         output
     }
 
-    /// Returns how much longer a ready task waits than on a healthy node.
+    /// Records the time in which half of this guarantor's relays answered for one package. A relay needs
+    /// four times an assurer's CPU time, so relays saturate while every other node's timers are punctual.
+    pub fn record_relay_time(&self, median_time: Duration) {
+        let delay =
+            median_time.saturating_sub(self.timing.healthy_relay_time) / RELAY_TIME_PER_DELAY;
+        *self.last_relay_delay.lock() = Some((Instant::now(), delay.min(MAX_SAMPLED_LAG)));
+    }
+
+    /// Returns how much longer a ready task waits than on a healthy node, here or at the relays.
     pub fn get_queueing_delay(&self) -> Duration {
-        self.mean_lag.lock().saturating_sub(HEALTHY_LAG)
+        let relay_delay = (self.last_relay_delay.lock())
+            .filter(|(instant, _)| instant.elapsed() < self.timing.relay_delay_lifetime)
+            .map_or(Duration::ZERO, |(_, delay)| delay);
+        self.mean_lag.lock().saturating_sub(HEALTHY_LAG).max(relay_delay)
     }
 
     /// Returns the delay to which work that can wait yields. A live shard waits for several commits,

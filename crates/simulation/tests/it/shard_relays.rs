@@ -12,12 +12,12 @@ use coreguard_client::PackageBuilder;
 use coreguard_network::simulation::Link;
 use coreguard_node::ShardRelay;
 use coreguard_protocol::{
-    Assurance, Signature, codec,
+    Assurance, Reason, Signature, codec,
     messages::{GroupUpdate, RelayReply, ShardParts, kind},
 };
 use coreguard_simulation::{Cluster, ClusterConfig, FaultyPeer, HostIndex, TestPackage, get_peer};
 use futures::future::join_all;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::support::*;
 
@@ -167,5 +167,63 @@ fn lying_relay_is_bypassed_when_the_builder_asks_only_later() {
         exchange(client.endpoint(), lead, kind::SUBMIT_PACKAGE, &[&header, &[]]).await.unwrap();
         sleep(Duration::from_secs(1)).await;
         check_prompt_delivery(cluster, relay, package).await;
+    });
+}
+
+/// Relays that are short of CPU time answer late, while every guarantor's timers are punctual.
+#[test]
+fn slow_relays_limit_a_core_to_one_package_in_progress() {
+    run_with_relay(async |cluster, relay, first| {
+        let (client, core) = (cluster.create_client(), first.signed.core);
+        let lead = cluster.get_guarantors(core)[0];
+        cluster.list_hosts().for_each(|host| cluster.stall_replies(host, &[kind::RELAY_SHARDS]));
+        let submission = submit_to(&client, lead, &first.signed);
+        timeout(cluster.parameters().slot_duration() * 3 / 2, submission).await.unwrap_err();
+        let second = prepare_small(cluster, core);
+        for host in cluster.get_guarantors(core) {
+            expect_refusal(Reason::Overloaded, submit_to(&client, host, &second.signed)).await;
+        }
+
+        cluster.list_hosts().for_each(|host| cluster.get_host(host).behavior.lock().rewrite = None);
+        certify(cluster, &first).await;
+        let third = prepare_small(cluster, core);
+        check_prompt_delivery(cluster, relay, third).await;
+        cluster.wait_slots(1).await;
+        assert_eq!(get_max_queueing_delay(cluster), Duration::ZERO);
+    });
+}
+
+fn get_max_queueing_delay(cluster: &Cluster) -> Duration {
+    let statuses = cluster.list_hosts().filter_map(|host| cluster.get_host(host).get_status());
+    statuses.map(|status| status.queueing_delay).max().unwrap()
+}
+
+#[test]
+fn shards_of_dead_validators_are_not_relayed_again_until_they_return() {
+    run_with_relay(async |cluster, _, package| {
+        let (client, core) = (cluster.create_client(), package.signed.core);
+        let mut dead_hosts = list_non_guarantors(cluster, core);
+        dead_hosts.retain(|host| host % 3 != 0);
+        dead_hosts.truncate(3);
+        cluster.kill(dead_hosts.clone());
+        let row_count = Arc::new(AtomicUsize::new(0));
+        for host in cluster.list_running_hosts() {
+            cluster.get_host(host).node.as_ref().unwrap().ping_silent_validators(usize::MAX);
+            let counter = row_count.clone();
+            cluster.get_host(host).behavior.lock().rewrite =
+                Some(Box::new(move |context, message| {
+                    let key = (context.kind, context.is_initiator, context.message_index);
+                    let is_row = key == (kind::RELAY_SHARDS, true, 0);
+                    counter.fetch_add(is_row.into(), Ordering::Relaxed);
+                    Some(message)
+                }));
+        }
+        let lead = cluster.get_guarantors(core)[0];
+        let submission = submit_to(&client, lead, &package.signed);
+        timeout(cluster.parameters().slot_duration() * 3, submission).await.unwrap_err();
+        assert_eq!(row_count.load(Ordering::Relaxed), 3);
+
+        cluster.restart(dead_hosts).await;
+        submit_to(&client, lead, &package.signed).await.unwrap();
     });
 }
