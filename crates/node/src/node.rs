@@ -333,7 +333,7 @@ impl Node {
             validator_index: chain.get_own_index(),
             is_syncing: sync.first_signable_anchor.is_none(),
             is_checking_history: custody.is_checking_history(),
-            is_overloaded: !self.load.has_capacity(1),
+            is_overloaded: self.load.is_overloaded(),
             queueing_delay: self.load.get_queueing_delay(),
             core_queues: self.server.guarantor.list_core_queues(),
             sync,

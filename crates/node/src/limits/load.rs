@@ -86,7 +86,16 @@ impl LoadMonitor {
         let relay_delay = (self.last_relay_delay.lock())
             .filter(|(instant, _)| instant.elapsed() < self.timing.relay_delay_lifetime)
             .map_or(Duration::ZERO, |(_, delay)| delay);
-        self.mean_lag.lock().saturating_sub(HEALTHY_LAG).max(relay_delay)
+        self.get_local_delay().max(relay_delay)
+    }
+
+    fn get_local_delay(&self) -> Duration {
+        self.mean_lag.lock().saturating_sub(HEALTHY_LAG)
+    }
+
+    /// Returns whether this machine is overloaded. Slow relays must not make every validator unready.
+    pub fn is_overloaded(&self) -> bool {
+        self.get_local_delay() >= OVERLOAD_DELAY
     }
 
     /// Returns the delay to which work that can wait yields. A live shard waits for several commits,

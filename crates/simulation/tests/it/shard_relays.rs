@@ -182,6 +182,7 @@ fn slow_relays_limit_a_core_to_one_package_in_progress() {
         let second = prepare_small(cluster, core);
         for host in cluster.get_guarantors(core) {
             expect_refusal(Reason::Overloaded, submit_to(&client, host, &second.signed)).await;
+            assert!(!cluster.get_host(host).get_status().unwrap().is_overloaded);
         }
 
         cluster.list_hosts().for_each(|host| cluster.get_host(host).behavior.lock().rewrite = None);
