@@ -17,13 +17,17 @@ use crate::{Client, Error, RequestError, client::REQUEST_TIMEOUT};
 impl Client {
     /// Returns the root of each of `keys` that over a third of the validators name as the only one whose
     /// shard they held, if two thirds name no other. Those include an honest holder of every certified
-    /// report, so no other root was certified. It fails if fewer answer.
+    /// report, so no other root was certified. It fails if fewer answer, or if the silent validators
+    /// could confirm a further root.
     pub(crate) async fn fetch_expired_roots(
         &self,
         keys: &[GuaranteeKey],
     ) -> Result<BTreeMap<GuaranteeKey, SegmentTreeRoot>, Error> {
         let (mut confirmed, required) = (BTreeMap::new(), self.parameters().two_thirds());
         let min_holder_count = self.parameters().confirmation_threshold();
+        let is_confirmed = |holder_count: usize, empty_count: usize| {
+            holder_count >= min_holder_count && holder_count + empty_count >= required
+        };
         for batch in keys.chunks(MAX_EXPIRED_KEYS) {
             let epoch = self.fetch_confirmed_epoch().await?;
             let fetches =
@@ -57,7 +61,7 @@ impl Client {
                         _ => {}
                     }
                     for (&root, &count) in counts.iter() {
-                        if count >= min_holder_count && count + *empty_count >= required {
+                        if is_confirmed(count, *empty_count) {
                             confirmed.insert(key, root);
                         }
                     }
@@ -69,6 +73,15 @@ impl Client {
             Fanout::all(requests).run(add_reply).await;
             if actual < required {
                 return Err(Error::TooFewAnswers { quorum: required, actual });
+            }
+            let validator_count = usize::from(self.parameters().validator_count);
+            for (key, (empty_count, counts)) in batch.iter().zip(tallies) {
+                let holder_count = counts.into_values().max().unwrap_or(0);
+                let sufficient_count = (actual..=validator_count)
+                    .find(|count| is_confirmed(holder_count + count - actual, empty_count));
+                if let Some(quorum) = sufficient_count.filter(|_| !confirmed.contains_key(key)) {
+                    return Err(Error::TooFewAnswers { quorum, actual });
+                }
             }
         }
         Ok(confirmed)

@@ -371,6 +371,18 @@ fn check_audit_after_refills(validator_count: u16, refill_count: u16) {
             let reply = exchange(&endpoint, host, kind::GET_PACKAGE, &[&request]).await;
             assert_eq!(reply.is_ok(), holders.contains(&host), "host {host}");
         }
+
+        // The impersonated validator is down. If its root is required, the caller must retry.
+        endpoint.close().await;
+        let (client, guarantee) = (cluster.create_client(), receipt.guarantee());
+        let result = client.audit(guarantee, Arc::new(BuiltinRefiner)).await;
+        let holder_count = usize::from(validator_count - refill_count - 1);
+        if holder_count < cluster.parameters().confirmation_threshold() {
+            let error = result.map(|audit| audit.unverified_dependencies).unwrap_err();
+            assert!(client.is_audit_retriable(guarantee, &error), "{error}");
+        } else {
+            assert_eq!(result.unwrap().unverified_dependencies, []);
+        }
     });
 }
 
