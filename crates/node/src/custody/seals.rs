@@ -241,6 +241,16 @@ impl Seals {
             || !self.catalog.store.get_anchor_slots().is_empty()
     }
 
+    /// Returns whether a predecessor may have assured a report of `anchors` that this validator has
+    /// not heard of. It reads that key's lists only when it closes the slots, and clients never do.
+    pub fn has_unclosed_predecessor_slots(&self, anchors: &Range<Slot>) -> bool {
+        // A client's clock may already be in the slot of the takeover.
+        let slot = self.chain.get_current_slot().saturating_add(1);
+        let start = anchors.start.max(self.get_closure().closed_end);
+        find_predecessor(&self.chain, slot)
+            .is_some_and(|tenure| start < anchors.end.min(tenure.end_slot))
+    }
+
     /// Returns the end of the anchor slots whose exclusions are still to be inherited.
     pub(super) fn get_uninherited_end(&self) -> Slot {
         let predecessor = self.inheritance.lock().find_pending_predecessor(&self.chain);

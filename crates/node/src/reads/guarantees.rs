@@ -1,7 +1,7 @@
 //! Reports, guarantees and listings.
 
 use coreguard_protocol::{
-    Package, Reason,
+    Package, Reason, Slot,
     codec::Encode,
     messages::{
         GuaranteeKey, GuaranteeLookup, ListRequest, ListResponse, MAX_EXPIRED_KEYS,
@@ -72,7 +72,9 @@ impl Reads {
         while !remaining_keys.is_empty() {
             let batch = remaining_keys.iter().copied().take(LOOKUPS_PER_JOB);
             // Both precede the lookup, during which a report may be admitted.
-            let is_synced = read.is_synced();
+            let is_synced = read.is_synced()
+                && (read.call.request.is_validator
+                    || !self.custody.seals.has_unclosed_predecessor_slots(&(0..Slot::MAX)));
             let batch = Vec::from_iter(
                 batch.map(|key| (key, is_synced && !self.custody.seals.is_unsure_of(key))),
             );
@@ -143,7 +145,7 @@ impl Reads {
     /// Serves CE 208.
     pub async fn serve_list(&self, mut call: Call<'_, ListGuarantees>) -> Result<(), RequestError> {
         let list_request = call.receive().await?;
-        let is_synced = self.check_list_request(list_request)?;
+        let is_synced = self.check_list_request(list_request, call.request.is_validator)?;
         let read = self.start_read(call);
         let entries = read.run_job(move |catalog| catalog.list(list_request)).await?;
         read.reply(&ListResponse { is_synced, entries }).await
@@ -151,7 +153,7 @@ impl Reads {
 
     /// Returns whether the range of `request` is synced. Call it first: a range that becomes synced
     /// during the listing must not be reported as synced.
-    fn check_list_request(&self, request: ListRequest) -> Result<bool, Reason> {
+    fn check_list_request(&self, request: ListRequest, is_validator: bool) -> Result<bool, Reason> {
         let anchors = request.first_slot..request.end_slot;
         let max_slot_count = ListRequest::get_max_core_slots(self.chain.parameters());
         if request.core.is_some() && anchors.len() > max_slot_count as usize {
@@ -159,6 +161,7 @@ impl Reads {
         }
         // A round publishes its unsure reports before its progress, so that is read first.
         Ok(self.custody.progress.is_synced(anchors.clone(), self.chain.get_current_slot())
+            && (is_validator || !self.custody.seals.has_unclosed_predecessor_slots(&anchors))
             && !self.custody.seals.has_unsure(anchors)
             && self.custody.seals.knows_history()
             && self.custody.catalog.check_index().is_ok())

@@ -30,14 +30,19 @@ impl Reads {
         {
             return Err(Reason::NotSynced.into());
         }
+        let may_lack_reports = !call.request.is_validator
+            && self.custody.seals.has_unclosed_predecessor_slots(&request.scope.anchor_slots);
         let (read, seals) = (self.start_read(call), self.custody.seals.clone());
-        let (bounds, digests) = match seals.get_cached_digests(&request.scope) {
+        let (mut bounds, digests) = match seals.get_cached_digests(&request.scope) {
             Some(cached) => cached,
             None => {
                 let scope = request.scope.clone();
                 read.run_job(move |_| seals.read_digests(&scope)).await?
             }
         };
+        if may_lack_reports {
+            bounds.sealed_end = bounds.closed_end;
+        }
         read.reply(&Seal::new(&request, bounds, digests)).await
     }
 

@@ -8,7 +8,7 @@ use coreguard_coding::EncodedPackage;
 use coreguard_network::simulation::Link;
 use coreguard_protocol::{
     Slot, codec,
-    messages::{Seal, kind},
+    messages::{GuaranteeKey, GuaranteeLookup, Seal, kind},
 };
 use coreguard_simulation::{
     Cluster, ClusterConfig, FaultyPeer, Forgery, HostIndex, RepeatedKey, Route, TestPackage,
@@ -431,14 +431,13 @@ fn validators_become_complete_after_an_outage_that_spans_many_tenures() {
 
 /// The assurers are the predecessor, two liars and two silent validators.
 #[test]
-#[should_panic(expected = "the listing omits the package")]
 fn successor_does_not_deny_a_package_of_a_slot_that_it_has_not_closed() {
     run_with(create_config(), async |cluster| {
         let successor = replace_validators(cluster, &[0]).await[0];
         cluster.restart([successor]).await;
         cluster.wait_for_slot(EPOCH_SLOTS - 4).await;
         cluster.kill([5, successor]);
-        certify_small(cluster, 0).await;
+        let package = certify_small(cluster, 0).await;
         cluster.wait_for_slot(EPOCH_SLOTS).await;
         cluster.kill([0]);
         for host in [1, 2] {
@@ -449,5 +448,9 @@ fn successor_does_not_deny_a_package_of_a_slot_that_it_has_not_closed() {
         cluster.wait_slots(30).await;
         let listed = cluster.create_client().list_guarantees(0, 0..EPOCH_SLOTS).await;
         assert!(!listed.is_ok_and(|listed| listed.is_empty()), "the listing omits the package");
+        let (client, key) =
+            (cluster.create_client(), codec::encode(&GuaranteeKey::Package(package.hash())));
+        let reply = exchange(client.endpoint(), successor, kind::FIND_GUARANTEES, &[&key]).await;
+        assert_eq!(reply, Ok(vec![codec::encode(&GuaranteeLookup::NotSynced)]));
     });
 }
