@@ -1,8 +1,10 @@
 """Submission, reads and failover, against the devnet and mock validators."""
 
 import asyncio
+from collections.abc import Awaitable, Callable
 from dataclasses import replace
 from functools import partial
+from unittest.mock import patch
 
 import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
@@ -24,6 +26,7 @@ from coreguard import (
 )
 from coreguard.codec import encode_int
 from coreguard.network import Validator
+from coreguard.progress import get_progress_callbacks
 from coreguard.transport import Connection
 
 
@@ -178,3 +181,59 @@ async def test_shards_are_read_while_a_guarantor_is_still_dialed(
     async with asyncio.timeout(120):
         assert await client.fetch_file(receipt.guarantee) == published_data
         await client.describe_package(receipt.guarantee)
+
+
+async def test_concurrent_reads_wait_before_they_send_requests(
+    client: Client, receipt: Receipt, published_data: bytes
+) -> None:
+    guarantee, active_count, max_active_count = receipt.guarantee, 0, 0
+
+    async def count_read(read, *arguments, **options):
+        nonlocal active_count, max_active_count
+        active_count += 1
+        max_active_count = max(max_active_count, active_count)
+        try:
+            return await read(*arguments, **options)
+        finally:
+            active_count -= 1
+
+    reads: list[Callable[[], Awaitable[object]]] = [
+        partial(client.fetch_bundle, guarantee),
+        partial(client.find_guarantee, receipt.report.package_hash),
+        partial(client.collect_receipt, guarantee),
+        partial(client.describe_package, guarantee),
+        partial(client.fetch_file, guarantee),
+    ]
+    with patch("coreguard.client.run_with_clock_sync", count_read):
+        async with asyncio.timeout(120):
+            results = await asyncio.gather(*(read() for read in reads for _ in range(10)))
+    assert results[-10:] == [published_data] * 10
+    assert max_active_count == 8
+
+
+@pytest.mark.parametrize(("segment_count", "expected_attempt_count"), [(3000, 3), (1, 5)])
+async def test_reads_succeed_on_a_link_that_carries_one_reply_at_a_time(
+    client: Client, receipt: Receipt, segment_count: int, expected_attempt_count: int
+) -> None:
+    link, attempt_count, time_secs = asyncio.Lock(), 0, 0
+
+    async def receive_reply(*_, **__):
+        nonlocal attempt_count, time_secs
+        attempt_count += 1
+        is_starved = link.locked()
+        async with link:
+            if is_starved:
+                raise UnavailableError("no data for 15.0 s")
+            await asyncio.sleep(0)
+            time_secs += 20
+            for callback in get_progress_callbacks():
+                callback(1 << 20)
+            return []
+
+    with (
+        patch("coreguard.client.run_with_clock_sync", receive_reply),
+        patch("coreguard.read_limiter.monotonic", lambda: time_secs),
+    ):
+        reads = [client.fetch_segments(receipt.guarantee, [0] * segment_count) for _ in range(3)]
+        assert await asyncio.gather(*reads) == [[]] * 3
+    assert attempt_count == expected_attempt_count

@@ -31,6 +31,13 @@ async def submit_blocks(devnet, client, cores, label):
     return sorted(receipt.report.hash for receipt in receipts)
 
 
+async def sort_slot(client, guarantees):
+    """Orders `guarantees` as a follower of their core does that has reached their slot."""
+    report = guarantees[0].report
+    cursor = Cursor.create(client.network, [report.core], from_slot=report.anchor_slot)
+    return await sort_by_imports(client._peers, guarantees, cursor)
+
+
 async def read_hashes(follower, count):
     async with asyncio.timeout(30):
         return [(await anext(follower)).report.hash for _ in range(count)]
@@ -311,7 +318,7 @@ async def test_importer_follows_its_exporter_if_it_exports_an_earlier_state(
         if data == b"unchanged":
             imports = [Import(package.hash, 0, is_by_package=True)]
     for listed in (guarantees, guarantees[::-1]):
-        assert await sort_by_imports(client._peers, listed) == guarantees
+        assert await sort_slot(client, listed) == guarantees
 
 
 async def test_closed_slots_need_no_synced_page_and_lose_their_excluded_reports(
@@ -369,6 +376,26 @@ async def test_importer_follows_an_exporter_that_the_first_listing_of_its_core_h
     assert [set(batch) for batch in batches] == [positions]
 
 
+async def test_live_listing_has_an_exporter_that_its_first_lister_lacks(
+    devnet: Deployment, client: Client, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    exporter = (await client.submit_package(devnet.build_package(0, b"slow"))).report
+    slot, imports = exporter.anchor_slot, [Import(exporter.package_hash, 0, is_by_package=True)]
+    package = devnet.build_package(0, b"fast", imports=imports, anchor_slot=slot)
+    positions = {exporter.position, (await client.submit_package(package)).report.position}
+    listers = []
+
+    async def request_page(connection: Connection, *arguments: Any, **options: Any) -> Any:
+        page = await _request_page(connection, *arguments, **options)
+        listers.append(connection)
+        return [each for each in page if each != exporter.position or connection is not listers[0]]
+
+    monkeypatch.setattr("coreguard.listing._request_page", request_page)
+    listing = Listing(client._peers, [0], positions.__contains__, is_complete=False)
+    batches = [batch async for batch, _ in listing.fetch_batches(range(slot, slot + 1), 0)]
+    assert [set(batch) for batch in batches] == [positions]
+
+
 async def test_importer_follows_an_exporter_if_a_slot_repeats_states(
     devnet: Deployment, client: Client
 ) -> None:
@@ -380,9 +407,45 @@ async def test_importer_follows_an_exporter_if_a_slot_repeats_states(
         package = devnet.build_package(2, data, imports=imports, anchor_slot=slot)
         guarantees.append((await client.submit_package(package)).guarantee)
         report = guarantees[-1].report
-    ordered = await sort_by_imports(client._peers, [guarantees[index] for index in (1, 2, 3, 0)])
+    ordered = await sort_slot(client, [guarantees[index] for index in (1, 2, 3, 0)])
     assert ordered[0] == guarantees[0]
     assert ordered.index(guarantees[1]) < ordered.index(guarantees[2])
+
+
+@pytest.mark.parametrize(
+    ("origin_core", "origin_age", "last_core"), [(1, 1, 1), (1, 1, 2), (2, 0, 1)]
+)
+async def test_later_package_does_not_count_as_an_earlier_exporter(
+    devnet: Deployment, client: Client, origin_core: int, origin_age: int, last_core: int
+) -> None:
+    slot, guarantees = devnet.network.parameters.get_current_slot() + 2, []
+    imports: list[tuple[bytes, int]] = []
+    await devnet.wait_for_slot(slot)
+    steps = [(origin_core, origin_age, "Z"), (1, 0, "A"), (1, 0, "Z"), (last_core, 0, "A\0")]
+    for core, age, state in steps:
+        data = f"{slot} {state}".encode()
+        package = devnet.build_package(core, data, imports=imports, anchor_slot=slot - age)
+        guarantees.append((await client.submit_package(package)).guarantee)
+        imports = [(guarantees[-1].report.segments_root, 0)]
+    follower = client.follow_packages(Cursor.create(devnet.network, [1], from_slot=slot))
+    expected = guarantees[1:3]
+    repetitions = {each.report.position: False for each in expected}
+    assert await follower._prepare_slot(expected[::-1], repetitions) == expected
+
+
+async def test_new_cursor_does_not_expire_during_its_first_listing() -> None:
+    async def request_page(*arguments: Any, **options: Any) -> Any:
+        await devnet.wait_for_slot(start_slot + 20)
+        return await _request_page(*arguments, **options)
+
+    with start_devnet(validators=6, slot_ms=250, rotation_slots=6, retention_slots=120) as devnet:
+        async with Client(devnet.network) as client:
+            await devnet.wait_for_slot(125)
+            report = (await client.submit_package(devnet.build_package(0, b"retained"))).report
+            start_slot = devnet.network.parameters.get_current_slot()
+            follower = client.follow_packages(Cursor.create(devnet.network, [0]))
+            with patch("coreguard.listing._request_page", request_page):
+                assert await read_hashes(follower, 1) == [report.hash]
 
 
 async def test_new_follower_outlasts_the_expiry_of_what_it_has_returned_in_an_outage() -> None:
@@ -419,7 +482,7 @@ async def test_importer_follows_its_exporter_if_it_restores_the_state_of_a_delet
             async with asyncio.timeout(60):
                 while not await has_deleted_exporter(client._peers, origin.segments_root, 0):
                     await asyncio.sleep(0.25)
-            assert await sort_by_imports(client._peers, guarantees[::-1]) == guarantees
+            assert await sort_slot(client, guarantees[::-1]) == guarantees
 
 
 async def test_unconfirmed_report_of_another_core_leaves_the_cursor(devnet, client, receipt):

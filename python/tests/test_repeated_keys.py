@@ -18,6 +18,7 @@ from coreguard.codec import decode_exact, encode_compact, encode_int, encode_lis
 from coreguard.crypto import compute_hash
 from coreguard.expired_roots import list_parent_holders
 from coreguard.failover import wait_for_signable_slot
+from coreguard.limits import MAX_ACCUMULATE_GAS, MAX_REFINE_GAS
 from coreguard.merkle import _get_siblings, get_segment_shard_count
 from coreguard.network import Parameters
 from coreguard.refutation import check_reproduced
@@ -363,6 +364,44 @@ async def test_false_mappings_do_not_repeat_the_dispute_of_a_parent(devnet, clie
         patch("coreguard.search._MAX_DISPUTE_COUNT", 2),
     ):
         assert (await client.find_guarantee(package.hash)).report == child
+
+
+async def collect_followed_reports(
+    devnet: Deployment, client: Client, first: Report
+) -> list[Report]:
+    """Returns what a new follower returns for the package of `first`, up to a later package."""
+    await devnet.wait_for_slot(first.anchor_slot + 1)
+    last = (await client.submit_package(devnet.build_package(CORE, first.hash))).report
+    cursor, reports = Cursor.create(devnet.network, [CORE], from_slot=first.anchor_slot), []
+    async with asyncio.timeout(120), Client(devnet.network) as other_client:
+        follower = other_client.follow_packages(cursor)
+        while (report := (await anext(follower)).report) != last:
+            reports.append(report)
+    return [each for each in reports if each.package_hash == first.package_hash]
+
+
+async def test_follower_omits_a_report_with_a_false_mapping(
+    devnet: Deployment, client: Client, report: Report
+) -> None:
+    package = devnet.build_package(CORE, b"child", imports=[Import(report.package_hash, 0, True)])
+    child = (await client.submit_package(package)).report
+    forged = sign_false_report(devnet, child, mappings=((report.package_hash, bytes(32)),))
+    await push_shards(devnet, [forged])
+    # `push_shards` sends only uniform shards, and not a bundle that reproduces the false report.
+    with patch("coreguard.disputes.check_reproduced", return_value=True):
+        assert await collect_followed_reports(devnet, client, child) == [child]
+
+
+async def test_report_of_a_package_that_exceeds_a_limit_is_refuted(
+    devnet: Deployment, client: Client, report: Report
+) -> None:
+    package, refine_gas = devnet.build_package(CORE, b""), encode_int(MAX_REFINE_GAS, 8)
+    encoding = package.encoding.replace(
+        refine_gas + bytes(8), refine_gas + encode_int(MAX_ACCUMULATE_GAS + 1, 8)
+    )
+    forged = replace(report, package_hash=compute_hash(encoding))
+    with patch("coreguard.refutation.fetch_bundle", return_value=encoding):
+        assert await check_reproduced(client._peers, forged) is False
 
 
 @pytest.mark.xfail(raises=UnavailableError, strict=True, reason="Python runs no PVM program")

@@ -21,7 +21,7 @@ STATES = "AZB" if IS_CONTROL else "AZA"
 
 
 async def submit_chains(cluster, process):
-    """Returns the hashes of the first two packages of each chain, and Python's order."""
+    """Returns the hashes of the three packages of each chain, and Python's order."""
     network = coreguard.Network.load(cluster.network_path)
     key = coreguard.load_key(cluster.directory / "builder-0.key")
     pairs, order = [], []
@@ -55,9 +55,9 @@ async def submit_chains(cluster, process):
                 0.001 * index, process.send_signal, signal.SIGCONT
             )
             # The padding gives it another hash than the first, and the same export.
-            await submit_state(STATES[2], slot, importer, b"\0")
+            last = await submit_state(STATES[2], slot, importer, b"\0")
             await read
-            pairs.append((exporter.package_hash, importer.package_hash))
+            pairs.append((exporter.package_hash, importer.package_hash, last.package_hash))
         await asyncio.sleep(3)
     return pairs, order
 
@@ -71,13 +71,19 @@ def run_scenario(cluster):
     lines = [line for line in log_path.read_text().splitlines() if line.startswith("{")]
     cli_order = [parse_hash(json.loads(line)["package_hash"]) for line in lines]
     require(sorted(cli_order) == sorted(python_order), "the followers returned different packages")
+
+    def is_misordered(order, exporter, importer, last):
+        # If the first and the last have equal imports and exports, either may have been the source.
+        exporters = [exporter] if IS_CONTROL else [exporter, last]
+        return order.index(importer) < min(map(order.index, exporters))
+
     cli_count, python_count = (
-        sum(order.index(importer) < order.index(exporter) for exporter, importer in pairs)
+        sum(is_misordered(order, *hashes) for hashes in pairs)
         for order in (cli_order, python_order)
     )
     return cli_count or python_count, (
         f"of {CHAIN_COUNT} importers, `follow` returned {cli_count} and Python {python_count} "
-        "before the only package that they can have imported from"
+        "before every package that they can have imported from"
     )
 
 

@@ -1,10 +1,11 @@
 """The client: submission and reads, with failover between validators."""
 
 import asyncio
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Coroutine, Sequence
 from contextlib import suppress
+from functools import partial, wraps
 from pathlib import Path
-from typing import Self
+from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
@@ -20,11 +21,12 @@ from .failover import GuaranteeCallback, wait_for_signable_slot
 from .follower import Follower
 from .journal import Journal, JournalEntry
 from .listing import ListedPackage, list_packages
-from .merkle import Segment
+from .merkle import SEGMENT_SIZE, Segment
 from .network import Network
 from .outcome import wait_for_receipt
 from .package import PUBLISH_CODE_HASH, Imports, Package, Program, build_package
 from .peers import Peers
+from .read_limiter import ReadLimiter
 from .receipt import Guarantee, Receipt, decode_receipt, verify_receipt
 from .refine import Refinement, compute_roots
 from .report import Report
@@ -33,7 +35,22 @@ from .segments import (
     fetch_segments,
 )
 
+P = ParamSpec("P")
+T = TypeVar("T")
+_Method = Callable[Concatenate["Client", P], Coroutine[Any, Any, T]]
+
 _DEFAULT_TIMEOUT_SECS = 90.0
+
+
+def _limit_concurrency(read: _Method[P, T]) -> _Method[P, T]:
+    """Makes `read` wait for a permit. It must not call another such method, or it can deadlock."""
+
+    @wraps(read)
+    async def run_read(client: "Client", /, *arguments: P.args, **options: P.kwargs) -> T:
+        async with client._read_limiter.acquire_permits():
+            return await read(client, *arguments, **options)
+
+    return run_read
 
 
 class Client:
@@ -43,6 +60,8 @@ class Client:
     `coreguard` executable, the report check runs its erasure coding there, and not in NumPy.
     `bootstrap_peers` are lines of `coreguard network peers`, for a network whose first validators
     have all moved or left. They are not trusted.
+
+    At most eight reads run at a time, and fewer large ones. A read's timeouts start when it runs.
     """
 
     def __init__(
@@ -55,6 +74,7 @@ class Client:
         if isinstance(bootstrap_peers, str):
             raise TypeError("bootstrap_peers must be a sequence of strings, not one string")
         self._binary = binary
+        self._read_limiter = ReadLimiter()
         self._peers = Peers(network, [parse_bootstrap_peer(peer) for peer in bootstrap_peers])
 
     async def __aenter__(self) -> Self:
@@ -135,6 +155,7 @@ class Client:
         journal.append_entry(JournalEntry(core, anchor_slot, package.hash))
         return await submit_package(package)
 
+    @_limit_concurrency
     async def compute_report(
         self, package: Package, refinements: Sequence[Refinement] | None = None
     ) -> Report:
@@ -150,6 +171,7 @@ class Client:
         """Returns the receipt of a package that was just submitted to `core`."""
         return await wait_for_receipt(self._peers, package_hash, core, _get_deadline(timeout_secs))
 
+    @_limit_concurrency
     async def find_guarantee(
         self, package_hash: bytes, *, timeout_secs: float = _DEFAULT_TIMEOUT_SECS
     ) -> Guarantee:
@@ -165,6 +187,7 @@ class Client:
             f"no guarantee of package 0x{package_hash.hex()} within {timeout_secs:.1f} s"
         )
 
+    @_limit_concurrency
     async def collect_receipt(self, guarantee: Guarantee) -> Receipt:
         """Collects new assurances (CE 206). Raises `UnavailableError` without a quorum."""
         await self._peers.verify_guarantee(guarantee, guarantee.report.package_hash)
@@ -181,10 +204,12 @@ class Client:
             await self._peers.fetch_schedule(record.first_epoch)
         return verify_receipt(self.network, contents)
 
+    @_limit_concurrency
     async def describe_package(self, guarantee: Guarantee) -> Description:
         """Fetches the package of `guarantee` from a guarantor (CE 247), or else from shards."""
         return await run_with_clock_sync(describe_package, self._peers, guarantee)
 
+    @_limit_concurrency
     async def list_packages(
         self, core: int, *, from_slot: int = 0, end_slot: int | None = None
     ) -> list[ListedPackage]:
@@ -207,9 +232,10 @@ class Client:
         self, guarantee: Guarantee, indices: Sequence[int], *, from_shards: bool = False
     ) -> list[Segment]:
         """Returns proven exports from a signer, or else from any R validators' shards."""
-        return await run_with_clock_sync(
-            fetch_segments, self._peers, guarantee, indices, from_shards=from_shards
+        read = partial(
+            fetch_segments, guarantee=guarantee, indices=indices, from_shards=from_shards
         )
+        return await self._run_transfer(len(indices) * SEGMENT_SIZE, read)
 
     async def fetch_bundle(self, guarantee: Guarantee) -> Bundle:
         """Rebuilds the bundle from shards (CE 138), and verifies it against the package hash.
@@ -219,16 +245,21 @@ class Client:
         report = guarantee.report
         await self._peers.verify_guarantee(guarantee, report.package_hash)
 
-        async def fetch_encoding(peers: Peers) -> bytes:
-            return await fetch_bundle(peers, await peers.fetch_holders(report.anchor_slot), report)
+        async def read_bundle(peers: Peers) -> Bundle:
+            encoding = await fetch_bundle(
+                peers, await peers.fetch_holders(report.anchor_slot), report
+            )
+            segments = await fetch_segments(peers, guarantee, range(report.export_count))
+            inputs = (self.network.parameters, encoding, [each.data for each in segments])
+            erasure_root, _ = await asyncio.to_thread(compute_roots, *inputs, self._binary)
+            if erasure_root != report.erasure_root:
+                raise InvalidDataError(
+                    f"shards of report 0x{report.hash.hex()} are not one encoding"
+                )
+            return await asyncio.to_thread(verify_bundle, self.network, report, encoding)
 
-        encoding = await run_with_clock_sync(fetch_encoding, self._peers)
-        segments = await self.fetch_segments(guarantee, range(report.export_count))
-        inputs = (self.network.parameters, encoding, [each.data for each in segments], self._binary)
-        erasure_root, _ = await asyncio.to_thread(compute_roots, *inputs)
-        if erasure_root != report.erasure_root:
-            raise InvalidDataError(f"shards of report 0x{report.hash.hex()} are not one encoding")
-        return await asyncio.to_thread(verify_bundle, self.network, report, encoding)
+        size = max(report.bundle_length, report.export_count * SEGMENT_SIZE)
+        return await self._run_transfer(size, read_bundle)
 
     async def fetch_file(self, guarantee: Guarantee, *, from_shards: bool = False) -> bytes:
         """Returns the data that a `publish` package exported, or a PVM program's input."""
@@ -246,6 +277,11 @@ class Client:
     async def fetch_schedule(self) -> None:
         """Adds the records of all epochs up to the current one to `network`."""
         await self._peers.fetch_schedule_range(range(await self._peers.fetch_current_epoch()))
+
+    async def _run_transfer(self, size: int, read: Callable[[Peers], Awaitable[T]]) -> T:
+        return await self._read_limiter.run_transfer(
+            size, lambda: run_with_clock_sync(read, self._peers)
+        )
 
 
 def _get_deadline(timeout_secs: float) -> float:

@@ -12,7 +12,8 @@ from .codec import Reader, decode_exact, encode_int, encode_list, encode_option
 from .crypto import compute_hash
 from .errors import InvalidDataError
 from .network import Network
-from .report import Position
+from .package import compute_authorizer_hash
+from .report import Position, Report
 
 T = TypeVar("T", int, Position)
 
@@ -101,6 +102,16 @@ class Cursor:
         """Whether `position` is neither done nor undecided."""
         is_recorded = position in self.finished or position in self.undecided
         return position >= self.boundary and not is_recorded
+
+    def is_done(self, position: Position) -> bool:
+        return not self.is_new(position) and position not in self.undecided
+
+    def is_selected(self, report: Report) -> bool:
+        return report.core in self.cores and self.has_builder(report)
+
+    def has_builder(self, report: Report) -> bool:
+        key = self.builder
+        return key is None or report.authorizer_hash == compute_authorizer_hash(report.core, key)
 
     def get_required_slot(self) -> int | None:
         """Returns the anchor slot whose expiry makes the cursor expire. A new cursor has none."""

@@ -9,15 +9,19 @@ from collections.abc import Mapping, Sequence
 
 from .clock import fetch_confirmed_slot
 from .cursor import Cursor
-from .errors import InvalidDataError, UnavailableError
+from .errors import BusyError, InvalidDataError, UnavailableError
 from .listing import fetch_sealed_guarantees, list_packages
 from .peers import Peers
 from .receipt import Guarantee
 from .refutation import check_reproduced
 from .report import Position, Report
-from .search import fetch_header
+from .search import fetch_header, refute_mapping
+from .survey import Survey
 
 _logger = logging.getLogger(__name__)
+
+# The first lookup of a parent may fail in an outage that ends before it is detected.
+_LOOKUP_ATTEMPT_COUNT = 2
 
 
 class ReturnedPackages:
@@ -65,7 +69,7 @@ class ReturnedPackages:
             if counts[report.package_hash] > 1:
                 _logger.warning("package 0x%s is disputed", report.package_hash.hex())
                 self._disputed.add(report.position)
-                if await check_reproduced(self._peers, report) is False:
+                if await _is_false_report(self._peers, report):
                     continue
             accepted.append(guarantee)
         return accepted
@@ -83,9 +87,7 @@ class ReturnedPackages:
         return {
             guarantee.report.package_hash
             for position, guarantee in guarantees.items()
-            if position.anchor_slot == slot
-            and not cursor.is_new(position)
-            and position not in cursor.undecided
+            if position.anchor_slot == slot and cursor.is_done(position)
         }
 
     async def _is_refuted(self, guarantee: Guarantee) -> bool:
@@ -101,3 +103,33 @@ class ReturnedPackages:
             if await fetch_confirmed_slot(peers) < end_slot:
                 raise
             return False
+
+
+async def _is_false_report(peers: Peers, report: Report) -> bool:
+    """Refine alone would reproduce a false mapping, since it takes the mappings from `report`."""
+    if await check_reproduced(peers, report) is False:
+        return True
+    for package_hash, root in report.mappings:
+        if await _is_false_mapping(peers, package_hash, root):
+            return True
+    return False
+
+
+async def _is_false_mapping(peers: Peers, package_hash: bytes, root: bytes) -> bool:
+    """Raises `UnavailableError` in an outage, so that the follower retries.
+
+    A parent that is uncertified or has expired proves nothing, and must not block the follower.
+    """
+    parameters = peers.network.parameters
+    for _ in range(_LOOKUP_ATTEMPT_COUNT):
+        try:
+            return await refute_mapping(peers, package_hash, root)
+        except BusyError:
+            raise
+        except UnavailableError:
+            holders = await peers.fetch_holders(parameters.get_current_slot())
+            survey = Survey(peers, holders, package_hash)
+            await survey.fetch_pages()
+            if len(survey.get_pending_indices(0)) > parameters.max_faulty_count:
+                raise
+    return False

@@ -16,11 +16,10 @@ from .errors import ExpiredCursorError, UnavailableError
 from .listing import Listing, count_holders
 from .lookup import fetch_guarantee
 from .order import sort_by_imports
-from .package import compute_authorizer_hash
 from .peers import Peers
 from .receipt import Guarantee
 from .repetitions import check_repetitions
-from .report import Position, Report
+from .report import Position
 from .seals import (
     ClosedSlots,
     fetch_closed_slots,
@@ -62,6 +61,8 @@ class Follower:
         self._last_identified_position = Position(0)
         # A new cursor has no claim to the packages before this slot, which expire while it starts.
         self._first_required_slot = 0
+        # That start lasts until its first batch is listed, however long the listing takes.
+        self._is_starting = cursor.get_required_slot() is None and not cursor.undecided
         # The first anchor slot that the last pass found unsettled, or with an unconfirmed package.
         self._first_waiting_slot = 0
         self._next_revisited_slot = 0
@@ -158,8 +159,10 @@ class Follower:
         sealed_positions = sorted(closed.positions, reverse=True)
         async for guarantees, end_slot in listing.fetch_batches(slots, closed_end_slot):
             # The caller may have paused since the previous batch for longer than retention.
-            if self._find_expired_slot(self._parameters.get_current_slot()) is not None:
+            expired_slot = self._find_expired_slot(self._parameters.get_current_slot())
+            if expired_slot is not None or (self._is_starting and self._cursor.has_advanced):
                 await self._apply_retention()
+            self._is_starting &= not guarantees and end_slot <= self._first_required_slot
             # A report that the listing lacks may still be certified, unless a quorum excludes it.
             while sealed_positions and sealed_positions[-1].anchor_slot < end_slot:
                 position = sealed_positions.pop()
@@ -176,16 +179,16 @@ class Follower:
     async def _apply_retention(self) -> int:
         """Drops what has expired by a quorum's floors, and returns the slot of those floors."""
         confirmed_slot = await fetch_confirmed_slot(self._peers, needs_quorum=True)
+        first_required_slot = skip_expiring_slots(self._parameters, range(0), confirmed_slot).start
+        if self._is_starting:
+            self._first_required_slot = first_required_slot
         if (expired_slot := self._find_expired_slot(confirmed_slot)) is not None:
             first_slot = self._parameters.get_first_retained_slot(confirmed_slot)
             raise ExpiredCursorError(expired_slot, self._cursor.skip_expired_reports(first_slot))
         if not self._cursor.has_advanced:
-            parameters = self._parameters
-            self._first_required_slot = skip_expiring_slots(
-                parameters, range(0), confirmed_slot
-            ).start
+            self._first_required_slot = first_required_slot
             cursor = self._cursor.advance_boundary(
-                parameters.get_first_retained_slot(confirmed_slot)
+                self._parameters.get_first_retained_slot(confirmed_slot)
             )
             self._cursor = replace(cursor, has_advanced=True)
         self._returned.remove_finished_slots(self._cursor)
@@ -248,7 +251,7 @@ class Follower:
             validators = await self._peers.fetch_current_validators()
             async with asyncio.timeout(_IDENTIFICATION_TIMEOUT_SECS):
                 guarantee = await fetch_guarantee(self._peers, validators, position.report_hash)
-            if not self._is_selected(guarantee.report):
+            if not self._cursor.is_selected(guarantee.report):
                 self._cursor = self._cursor.mark_done(position)
 
     async def _resolve_undecided(self, confirmed_slot: int) -> AsyncIterator[Guarantee]:
@@ -278,7 +281,7 @@ class Follower:
                 continue
             validators = await peers.fetch_current_validators()
             guarantee = await fetch_guarantee(peers, validators, position.report_hash)
-            if self._is_selected(guarantee.report):
+            if self._cursor.is_selected(guarantee.report):
                 guarantees.append(guarantee)
             else:
                 self._cursor = self._cursor.mark_done(position)
@@ -290,7 +293,7 @@ class Follower:
     async def _select_certified(
         self, guarantees: Mapping[Position, Guarantee], closed_end_slot: int
     ) -> AsyncIterator[Guarantee]:
-        candidates = [p for p, each in guarantees.items() if self._has_builder(each.report)]
+        candidates = [p for p, each in guarantees.items() if self._cursor.has_builder(each.report)]
         counts = await count_holders(self._peers, candidates)
         reports = [
             guarantees[position].report
@@ -317,19 +320,12 @@ class Follower:
             for guarantee in await self._prepare_slot(certified, repetitions):
                 yield guarantee
 
-    def _is_selected(self, report: Report) -> bool:
-        return report.core in self._cursor.cores and self._has_builder(report)
-
-    def _has_builder(self, report: Report) -> bool:
-        key = self._cursor.builder
-        return key is None or report.authorizer_hash == compute_authorizer_hash(report.core, key)
-
     async def _prepare_slot(
         self, guarantees: Sequence[Guarantee], repetitions: Mapping[Position, bool | None]
     ) -> list[Guarantee]:
         """Orders the certified packages of one anchor slot, without false reports of a dispute."""
         accepted = await self._returned.select_reports(guarantees, repetitions)
-        ordered = await sort_by_imports(self._peers, accepted)
+        ordered = await sort_by_imports(self._peers, accepted, self._cursor)
         for position in {g.report.position for g in guarantees} - {
             g.report.position for g in accepted
         }:

@@ -278,7 +278,8 @@ class Listing:
 
     A validator's page counts only once each selected entry has a verified guarantee, so neither a
     false entry nor a crash between the two requests can hide a package. With `is_complete` false,
-    one validator's page suffices. With either flag false, the validators may have been replaced.
+    one validator's page suffices unless it has an importer. With either flag false, the validators
+    may have been replaced.
     """
 
     def __init__(
@@ -308,11 +309,13 @@ class Listing:
         for part, lister_count in self._split_slots(slots, sealed_end_slot):
             # One unsure report of any core makes a page unsynced, which seals make up for.
             needs_sync = part.stop > sealed_end_slot
-            fetch_pages = partial(self._fetch_pages, part, lister_count, needs_sync=needs_sync)
+            fetch_pages = partial(self._fetch_pages, part, needs_sync=needs_sync)
             guarantees: dict[Position, Guarantee] = {}
             last_position = None
             while True:
-                last_position = await self._add_page(guarantees, fetch_pages, last_position)
+                last_position = await self._add_page(
+                    guarantees, fetch_pages, lister_count, last_position
+                )
                 end_slot = last_position.anchor_slot if last_position else part.stop
                 positions = sorted(each for each in guarantees if each.anchor_slot < end_slot)
                 yield {position: guarantees.pop(position) for position in positions}, end_slot
@@ -336,12 +339,13 @@ class Listing:
     async def _add_page(
         self,
         guarantees: dict[Position, Guarantee],
-        fetch_pages: Callable[[Position | None], Awaitable[dict[Validator, list[Position]]]],
+        fetch_pages: Callable[[int, Position | None], Awaitable[dict[Validator, list[Position]]]],
+        lister_count: int,
         after: Position | None,
     ) -> Position | None:
         """Extends `guarantees`, and returns the position to continue after, if more may follow."""
         while True:
-            pages, known_positions = await fetch_pages(after), set(guarantees)
+            pages, known_positions = await fetch_pages(lister_count, after), set(guarantees)
             full_pages = (page for page in pages.values() if len(page) == _PAGE_LENGTH)
             last = min((page[-1] for page in full_pages), default=None)
             for validator, page in pages.items():
@@ -354,10 +358,12 @@ class Listing:
             else:
                 reports = [guarantees[each].report for each in guarantees.keys() - known_positions]
                 has_importer = any(d.import_count for each in reports for d in each.digests)
-                # An exporter may arrive after its core was listed, and its importer before another
-                # core is. A page that is full has only older packages.
-                if last or len(self._cores) == 1 or not has_importer:
+                # A page that is full has only older packages.
+                if last or not has_importer:
                     return last
+                # Its exporter may have arrived after a page was read, or not yet at a sole lister.
+                if not self._is_complete:
+                    lister_count = self._parameters.quorum - 1
 
     async def _fetch_pages(
         self, slots: range, lister_count: int, after: Position | None, *, needs_sync: bool

@@ -3,17 +3,22 @@
 from collections.abc import Collection, Sequence
 
 from .clock import fetch_confirmed_slot
+from .cursor import Cursor
 from .errors import InvalidDataError, UnavailableError
 from .expired_roots import has_deleted_exporter
-from .lookup import KeyKind
+from .lookup import KeyKind, fetch_guarantee
 from .peers import Peers
 from .receipt import Guarantee
 from .report import Report
 from .search import fetch_header
 from .survey import Survey
 
+_MAX_EXPORTER_RANK = 3
 
-async def sort_by_imports(peers: Peers, guarantees: Sequence[Guarantee]) -> list[Guarantee]:
+
+async def sort_by_imports(
+    peers: Peers, guarantees: Sequence[Guarantee], cursor: Cursor
+) -> list[Guarantee]:
     """Raises `UnavailableError` if the order depends on a package that does not arrive."""
     pending = dict(enumerate(each.report for each in guarantees))
     sources = [
@@ -44,32 +49,38 @@ async def sort_by_imports(peers: Peers, guarantees: Sequence[Guarantee]) -> list
                 index, *_ = list_exporters(index, is_root_counted=is_root_counted) or [index]
         return chain[chain.index(index) :]
 
-    async def has_other_exporters(importer: int) -> bool:
+    async def rank_importer(importer: int) -> int:
         if list_exporters(importer, is_root_counted=False):
-            return False
+            return 0
         roots = {pending[index].segments_root for index in list_exporters(importer)}
-        for root in roots - is_exported.keys():
-            is_exported[root] = await _is_exported_earlier(peers, root, pending.values())
-        return all(is_exported[root] for root in roots)
+        for root in roots - ranks.keys():
+            ranks[root] = await _rank_exporters(peers, root, pending.values(), cursor)
+        return min((ranks[root] for root in roots), default=_MAX_EXPORTER_RANK)
 
-    is_exported: dict[bytes, bool] = {}
+    async def break_cycle(cycle: Sequence[int]) -> int:
+        """Equal roots can form a cycle. It is broken at an import by root, which is not certain,
+        and preferably at one of a root that an earlier package has exported too."""
+        best_rank, best_index = 0, find_chain_end(cycle[0], is_root_counted=False)[0]
+        for index in dict.fromkeys([*cycle, *pending]):
+            if best_rank < _MAX_EXPORTER_RANK and (rank := await rank_importer(index)) > best_rank:
+                best_rank, best_index = rank, index
+        return best_index
+
+    ranks: dict[bytes, int] = {}
     ordered = []
     while pending:
         cycle = find_chain_end(next(iter(pending)), is_root_counted=True)
-        # Equal roots can form a cycle. It is broken at an import by root, which is not certain,
-        # and preferably at one of a root that an earlier package has exported too.
-        for index in dict.fromkeys([*cycle, *pending]):
-            if len(cycle) == 1 or await has_other_exporters(index):
-                break
-        else:
-            index = find_chain_end(cycle[0], is_root_counted=False)[0]
-        is_exported[pending.pop(index).segments_root] = True
+        index = cycle[0] if len(cycle) == 1 else await break_cycle(cycle)
+        ranks[pending.pop(index).segments_root] = _MAX_EXPORTER_RANK
         ordered.append(guarantees[index])
     return ordered
 
 
-async def _is_exported_earlier(peers: Peers, root: bytes, pending: Collection[Report]) -> bool:
-    """Returns whether over a third held another exporter of `root` in the slot of `pending`."""
+async def _rank_exporters(
+    peers: Peers, root: bytes, pending: Collection[Report], cursor: Cursor
+) -> int:
+    """Returns the highest rank of another exporter of `root` that over a third held in the slot of
+    `pending`, or else 0."""
     parameters, positions = peers.network.parameters, {each.position for each in pending}
     holders = await peers.fetch_holders(parameters.get_current_slot())
     survey = Survey(peers, holders, root, KeyKind.SEGMENTS_ROOT)
@@ -77,12 +88,32 @@ async def _is_exported_earlier(peers: Peers, root: bytes, pending: Collection[Re
     # A guarantor's clock may still be in the previous slot.
     first_slot = parameters.get_first_retained_slot(max(slot - 1, 0))
     await survey.fetch_pages(first_slot)
-    if any(p.anchor_slot <= slot and p not in positions for p in survey.list_candidates()):
-        return True
+    others = [p for p in survey.list_candidates() if p.anchor_slot <= slot and p not in positions]
+    if any(each.anchor_slot < slot and cursor.is_done(each) for each in others):
+        return _MAX_EXPORTER_RANK
     if len(survey.get_pending_indices(max(first_slot - 1, 0))) > parameters.max_faulty_count:
         raise UnavailableError(f"too few validators list the exporters of root 0x{root.hex()}")
     # This comes second, because a root is saved before its package is deleted.
-    return await has_deleted_exporter(peers, root, first_slot)
+    if await has_deleted_exporter(peers, root, first_slot):
+        return _MAX_EXPORTER_RANK
+    rank = 0
+    while others and rank < _MAX_EXPORTER_RANK:
+        position = others.pop()
+        validators = (each.validator for each in survey.holders_by_position[position])
+        exporter = await fetch_guarantee(peers, validators, position.report_hash)
+        rank = max(rank, _rank_exporter(exporter.report, slot, cursor))
+    return rank
+
+
+def _rank_exporter(exporter: Report, slot: int, cursor: Cursor) -> int:
+    """Returns how surely `exporter` precedes the pending packages of `slot`, from 1 up.
+
+    One of `slot` may be newer than they are, and a selected, unfinished one is returned after them.
+    """
+    is_selected = cursor.is_selected(exporter)
+    if is_selected and cursor.is_done(exporter.position):
+        return _MAX_EXPORTER_RANK
+    return _MAX_EXPORTER_RANK - is_selected - (exporter.anchor_slot == slot)
 
 
 def _may_import(report: Report, other: Report) -> bool:

@@ -4,8 +4,8 @@ import asyncio
 
 from .bundle import fetch_bundle, verify_bundle
 from .codec import Reader
-from .errors import InvalidDataError
-from .package import Package, read_bundle_header
+from .errors import InvalidDataError, RejectedError
+from .package import Package, read_bundle_header, verify_package
 from .peers import Peers
 from .refine import can_refine, compute_report
 from .report import Report
@@ -23,8 +23,13 @@ async def check_reproduced(peers: Peers, report: Report) -> bool | None:
         return False
     reader = Reader(encoding)
     header = read_bundle_header(reader, peers.network, report.package_hash)
+    package = Package(header.core, encoding[: reader.offset], b"".join(bundle.extrinsics))
+    try:
+        # No report of an invalid package is correct, and only its limits bound the cost of refine.
+        verify_package(peers.network, package)
+    except RejectedError:
+        return False
     if not can_refine(header):
         return None if report.matches_package(header) else False
-    package = Package(header.core, encoding[: reader.offset], b"".join(bundle.extrinsics))
     inputs = (package, header, bundle.imports, dict(report.mappings), None, None)
     return report == await asyncio.to_thread(compute_report, peers.network.parameters, *inputs)

@@ -42,6 +42,15 @@ async def find_guarantee(peers: Peers, package_hash: bytes) -> Guarantee:
     return await _search_guarantee(peers, package_hash, _Ancestors())
 
 
+async def refute_mapping(peers: Peers, package_hash: bytes, root: bytes) -> bool:
+    """Returns whether refine proves that the package has another segments root than `root`."""
+    ancestors = _Ancestors()
+    parent = (await _search_guarantee(peers, package_hash, ancestors)).report
+    if parent.segments_root == root or not await check_reproduced(peers, parent):
+        return False
+    return await _prove_mappings(peers, parent, ancestors)
+
+
 async def _search_guarantee(peers: Peers, package_hash: bytes, ancestors: _Ancestors) -> Guarantee:
     """Runs a lookup, and a survey unless over a third of the indices return one sole report."""
     parameters = peers.network.parameters

@@ -76,6 +76,9 @@ pub struct Follower {
     uncertified: BTreeMap<ListPosition, Slot>,
     /// Whether a slot that does not close kept the last complete poll from reaching `settled_end`.
     has_unlisted_slots: bool,
+    /// The highest anchor slot of the importers that sampled polls have found since they last had a
+    /// listing of two thirds.
+    last_importer_slot: Option<Slot>,
     returned: ReturnedPackages,
     /// Those of the last `certified` packages that have another certified report.
     disputed: BTreeSet<ListPosition>,
@@ -107,6 +110,7 @@ impl Client {
             clock_lead_slots: 0,
             uncertified: BTreeMap::new(),
             has_unlisted_slots: false,
+            last_importer_slot: None,
             returned: ReturnedPackages::new(cursor.clone()),
             disputed: BTreeSet::new(),
             is_disputed: false,
@@ -123,7 +127,8 @@ impl Client {
 
 impl Follower {
     /// Sets the pause between two searches for live packages, each of which sends three requests per
-    /// core. The default is a 24th of a slot, and the minimum is 50 ms.
+    /// core, and more if it finds an importer. The default is a 24th of a slot,
+    /// and the minimum is 50 ms.
     pub fn set_poll_interval(&mut self, poll_interval: Duration) {
         self.poll_interval = poll_interval;
     }
@@ -293,12 +298,13 @@ impl Follower {
         }
         let oldest_slot = client.parameters().get_oldest_retained_anchor(client.get_current_slot());
         let first_slot = self.listed_end.max(self.settled_end).max(oldest_slot);
-        let mut anchor_slots = first_slot..Slot::MAX;
-        // An exporter may arrive after its core was listed, and its importer before another core is.
-        while let Some(slot) = self.list_candidates(anchor_slots, SAMPLED_LISTER_COUNT).await?
-            && self.cursor.filter().cores.len() > 1
-        {
-            anchor_slots = first_slot..slot.saturating_add(1);
+        let importer_slot =
+            self.list_candidates(first_slot..Slot::MAX, SAMPLED_LISTER_COUNT).await?;
+        self.last_importer_slot = self.last_importer_slot.max(importer_slot);
+        // An exporter may arrive after its core was listed, and later still at the sampled listers.
+        while let Some(slot) = self.last_importer_slot {
+            let anchor_slots = first_slot..slot.saturating_add(1);
+            self.last_importer_slot = self.list_candidates(anchor_slots, usize::MAX).await?;
         }
         if Instant::now() < self.scatter_deadline {
             self.check_candidates(PollMode::Repeated).await?;
@@ -534,7 +540,7 @@ impl Follower {
         }
         let Selection { accepted, disputed, rejected } =
             self.returned.select_reports(&self.client, selected).await?;
-        self.certified = OrderedPackages::fetch(&self.client, accepted).await;
+        self.certified = OrderedPackages::fetch(&self.client, &self.cursor, accepted).await;
         self.disputed = disputed;
         rejected.iter().for_each(|guarantee| self.cursor.mark_finished(guarantee.into()));
         rejected.iter().for_each(|guarantee| _ = self.candidates.remove(&guarantee.into()));

@@ -11,12 +11,14 @@ use coreguard_request::methods::{FindDeletedExporter, SurveyKey};
 use futures::{FutureExt, StreamExt, stream};
 use tokio::time::{Instant, sleep};
 
-use super::get_slot_positions;
+use super::{Cursor, get_slot_positions};
 use crate::{
     Client, Error, RequestError, Source, client::REQUEST_TIMEOUT, status::MIN_STRAGGLER_WAIT,
 };
 
 pub(super) const MAX_CONCURRENT_FETCHES: usize = 32;
+/// The rank of an exporter that counts as preceding its importer. See [`History::rank_exporter`].
+const MAX_EXPORTER_RANK: u8 = 3;
 
 /// Certified packages that have not been returned yet.
 #[derive(Default)]
@@ -28,9 +30,21 @@ pub(super) struct OrderedPackages {
 /// Packages that are not ordered yet, each with the keys that it imports from.
 struct PendingPackages(BTreeMap<ListPosition, (VerifiedGuarantee, BTreeSet<GuaranteeKey>)>);
 
+/// What a follower knows of the packages that are not pending.
+struct History<'a> {
+    client: &'a Client,
+    cursor: &'a Cursor,
+    /// The positions that are being ordered. Those that are no longer pending count as returned.
+    batch: &'a BTreeSet<ListPosition>,
+}
+
 impl OrderedPackages {
     /// A report does not name imported roots, so this fetches each package whose order is in doubt.
-    pub async fn fetch(client: &Client, guarantees: Vec<VerifiedGuarantee>) -> Self {
+    pub async fn fetch(
+        client: &Client,
+        cursor: &Cursor,
+        guarantees: Vec<VerifiedGuarantee>,
+    ) -> Self {
         let mut counts = BTreeMap::<_, usize>::new();
         let get_groups = |guarantee: &VerifiedGuarantee| {
             let (slot, core) = (guarantee.anchor_slot(), Some(guarantee.core()));
@@ -62,7 +76,8 @@ impl OrderedPackages {
             PendingPackages(entries.buffer_unordered(MAX_CONCURRENT_FETCHES).collect().await);
         let mut ordered =
             Self { positions: pending.0.keys().copied().collect(), ..Self::default() };
-        while let Some(guarantee) = pending.pop_next(client).await {
+        let history = History { client, cursor, batch: &ordered.positions };
+        while let Some(guarantee) = pending.pop_next(&history).await {
             ordered.guarantees.push_back(guarantee);
         }
         ordered
@@ -84,14 +99,14 @@ impl OrderedPackages {
 }
 
 impl PendingPackages {
-    async fn pop_next(&mut self, client: &Client) -> Option<VerifiedGuarantee> {
+    async fn pop_next(&mut self, history: &History<'_>) -> Option<VerifiedGuarantee> {
         let lowest = *self.0.keys().next()?;
         let first = (self.0.range(get_slot_positions(lowest.anchor_slot)))
             .map(|(&position, _)| position)
             .find(|&position| self.list_exporters(position, true).is_empty());
         let position = match first {
             Some(position) => position,
-            None => self.break_cycle(client, lowest).boxed().await,
+            None => self.break_cycle(history, lowest).boxed().await,
         };
         self.0.remove(&position).map(|(guarantee, _)| guarantee)
     }
@@ -99,21 +114,27 @@ impl PendingPackages {
     /// Packages with equal segments roots can appear to import from each other. Such a cycle is broken
     /// at an import by root, since one by package hash is certain, and preferably at one of a root
     /// that an earlier package has exported too.
-    async fn break_cycle(&self, client: &Client, start: ListPosition) -> ListPosition {
+    async fn break_cycle(&self, history: &History<'_>, start: ListPosition) -> ListPosition {
         let cycle = self.find_chain_end(start, true);
         let others =
             self.0.range(get_slot_positions(start.anchor_slot)).map(|(&position, _)| position);
         let others = Vec::from_iter(others.filter(|position| !cycle.contains(position)));
+        let (mut best_rank, mut best_importer) = (0, self.find_chain_end(cycle[0], false)[0]);
         'importers: for importer in [&cycle[..], &others].concat() {
+            let mut rank = MAX_EXPORTER_RANK;
             for (key, _) in self.list_exporters(importer, true) {
                 let GuaranteeKey::SegmentsRoot(root) = key else { continue 'importers };
-                if !self.is_exported_earlier(client, root, importer.anchor_slot).await {
+                rank = rank.min(self.rank_exporters(history, root, importer.anchor_slot).await);
+                if rank <= best_rank {
                     continue 'importers;
                 }
             }
-            return importer;
+            if rank == MAX_EXPORTER_RANK {
+                return importer;
+            }
+            (best_rank, best_importer) = (rank, importer);
         }
-        self.find_chain_end(cycle[0], false)[0]
+        best_importer
     }
 
     /// Follows exporters from `position`, and returns the last one, or the cycle that they form.
@@ -149,33 +170,38 @@ impl PendingPackages {
         exporters.filter(|&(_, position)| position != importer).collect()
     }
 
-    /// Returns whether more than a third of the validators hold or held a package with `root` that is
-    /// not pending, and was retained in `anchor_slot`. It retries until two thirds answer.
-    async fn is_exported_earlier(
+    /// Returns the highest rank of a package with `root` that is not pending, was retained in
+    /// `anchor_slot`, and that more than a third of the validators hold or held, or else 0.
+    /// It retries until two thirds answer.
+    async fn rank_exporters(
         &self,
-        client: &Client,
+        history: &History<'_>,
         root: SegmentTreeRoot,
         anchor_slot: Slot,
-    ) -> bool {
+    ) -> u8 {
+        let client = history.client;
         let (parameters, key) = (client.parameters(), GuaranteeKey::SegmentsRoot(root));
         // A guarantor's clock may still be in the previous slot.
         let first_slot = parameters.get_oldest_retained_anchor(anchor_slot.saturating_sub(1));
         let request = &SurveyRequest { key, after: ListPosition::from_slot(first_slot) };
         let is_earlier = |position: &ListPosition| {
-            position.anchor_slot <= anchor_slot && !self.0.contains_key(position)
+            position.anchor_slot < anchor_slot && history.is_finished(position)
         };
         let ask = |_, peer: PeerDetails| async move {
             // The survey comes first, because a root is saved before its package is deleted.
             let page = client.call::<SurveyKey>(peer.clone(), request).await?;
-            if page.iter().any(is_earlier) {
-                return Ok(true);
+            let positions = BTreeSet::from_iter(page.iter().copied().filter(|position| {
+                position.anchor_slot <= anchor_slot && !self.0.contains_key(position)
+            }));
+            if positions.iter().any(is_earlier) {
+                return Ok((true, positions));
             }
             match client.call::<FindDeletedExporter>(peer, &root).await {
                 // An earlier release has kept no roots.
                 Err(RequestError::Refused(refusal)) if refusal.reason == Reason::Unsupported => {
-                    Ok(false)
+                    Ok((false, positions))
                 }
-                reply => reply.map(|slot| slot >= Some(first_slot)),
+                reply => reply.map(|slot| (slot >= Some(first_slot), positions)),
             }
         };
         loop {
@@ -184,14 +210,52 @@ impl PendingPackages {
                 let replies =
                     client.recovery.ask_all(&epoch, MIN_STRAGGLER_WAIT, deadline, ask).await;
                 let replies = Vec::from_iter(replies.into_iter().flatten().flatten());
-                let holder_count = replies.iter().filter(|&&is_holder| is_holder).count();
-                if replies.len() >= parameters.two_thirds() {
-                    return holder_count >= parameters.confirmation_threshold();
+                if replies.len() >= parameters.two_thirds()
+                    && let Ok(rank) = history.rank_replies(replies, anchor_slot).await
+                {
+                    return rank;
                 }
             }
             tracing::warn!("too few validators list the packages of {key}; retrying");
             sleep(parameters.slot_duration()).await;
         }
+    }
+}
+
+impl History<'_> {
+    fn is_finished(&self, position: &ListPosition) -> bool {
+        self.cursor.is_finished(position) || self.batch.contains(position)
+    }
+
+    /// Each of `replies` says whether a validator knows a deleted exporter or a finished one before
+    /// `anchor_slot`, and has the exporters that it holds.
+    async fn rank_replies(
+        &self,
+        replies: Vec<(bool, BTreeSet<ListPosition>)>,
+        anchor_slot: Slot,
+    ) -> Result<u8, Error> {
+        let threshold = self.client.parameters().confirmation_threshold();
+        if replies.iter().filter(|(has_earlier, _)| *has_earlier).count() >= threshold {
+            return Ok(MAX_EXPORTER_RANK);
+        }
+        let mut holder_counts = BTreeMap::<_, usize>::new();
+        for position in replies.into_iter().flat_map(|(_, positions)| positions) {
+            *holder_counts.entry(position).or_default() += 1;
+        }
+        holder_counts.retain(|_, count| *count >= threshold);
+        let exporters = self.client.find_listed(holder_counts.into_keys().collect()).await?;
+        Ok(exporters.iter().map(|each| self.rank_exporter(each, anchor_slot)).max().unwrap_or(0))
+    }
+
+    /// Returns how surely `exporter` precedes the pending packages of `anchor_slot`, from 1 up. One of
+    /// that slot may be newer than they are, and a selected, unfinished one is returned after them.
+    fn rank_exporter(&self, exporter: &VerifiedGuarantee, anchor_slot: Slot) -> u8 {
+        let filter = self.cursor.filter();
+        let is_selected = filter.cores.contains(&exporter.core()) && filter.is_match(exporter);
+        if is_selected && self.is_finished(&exporter.into()) {
+            return MAX_EXPORTER_RANK;
+        }
+        MAX_EXPORTER_RANK - u8::from(is_selected) - u8::from(exporter.anchor_slot() == anchor_slot)
     }
 }
 

@@ -111,6 +111,10 @@ pub fn bind_loopback() -> Socket {
 
 impl Genesis {
     pub fn new(parameters: Parameters) -> Self {
+        Self::with_programs(parameters, ProgramId::get_builtins())
+    }
+
+    pub fn with_programs(parameters: Parameters, programs: Vec<ProgramId>) -> Self {
         let sockets: Vec<_> = (0..parameters.validator_count).map(|_| bind_loopback()).collect();
         let validators = (0..).zip(&sockets).map(|(id, socket)| {
             Validator::new(&development::get_seed(id), socket.local_addr().unwrap())
@@ -121,7 +125,7 @@ impl Genesis {
             cores: (0..parameters.core_count()).collect(),
         };
         let state = DesiredState {
-            programs: ProgramId::get_builtins(),
+            programs,
             next_authority: None,
             next_authority_proof: None,
             rollups: vec![rollup],
@@ -149,11 +153,15 @@ pub fn get_group(client: &Client, core: CoreIndex) -> Group {
 impl Cluster {
     /// Starts every node, and waits until all sign packages of the current slot.
     pub async fn start(parameters: Parameters) -> Self {
-        let (genesis, directory) = (Genesis::new(parameters), TempDir::new().unwrap());
+        Self::start_with_refiner(Genesis::new(parameters), Arc::new(BuiltinRefiner)).await
+    }
+
+    pub async fn start_with_refiner(genesis: Genesis, refiner: Arc<dyn Refiner>) -> Self {
+        let directory = TempDir::new().unwrap();
         let nodes = genesis.sockets.iter().map(|_| None).collect();
         let mut cluster = Self { nodes, client: genesis.create_client(0), genesis, directory };
         for index in 0..cluster.client.parameters().validator_count {
-            cluster.start_node(index).await;
+            cluster.start_node_with_refiner(index, refiner.clone()).await;
         }
         wait_until(|| {
             cluster.nodes.iter().flatten().map(Node::get_status).all(|status| {

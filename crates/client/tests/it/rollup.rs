@@ -1,35 +1,46 @@
 //! The example rollup, interrupted at its critical points.
 
+#![allow(clippy::unwrap_used, reason = "a panic fails the test")]
+
 #[path = "../../examples/rollup/main.rs"]
 #[expect(dead_code, reason = "the example's main function is not called")]
 mod example;
 
-use std::{fs, time::Duration};
+use std::{fs, sync::Arc, time::Duration};
 
-use coreguard_client::Source;
-use coreguard_protocol::{Parameters, Receipt, RootIdentifier, Slot, hex::to_hex};
+use coreguard_client::{Cursor, PackageBuilder, Source, authority::ProgramId};
+use coreguard_coding::hash_many;
+use coreguard_protocol::{CodeHash, Parameters, Receipt, RootIdentifier, Slot, hex::to_hex};
+use coreguard_refine::{BuiltinRefiner, ItemInput, ItemOutput, RefineFailure, Refiner};
 use example::{Args, run_rollup, sequencer::build_block, state::SUPPLY};
+use futures::future::try_join;
 use tokio::time::timeout;
 
-use crate::cluster::{Cluster, get_builder_key, get_builder_seed, get_parameters};
+use crate::cluster::{Cluster, Genesis, get_builder_key, get_builder_seed, get_parameters};
 
-#[tokio::test]
-async fn rollup_resumes_without_losing_or_repeating_a_block() {
-    let cluster = Cluster::start(Parameters { rotation_slots: 4, ..get_parameters(6) }).await;
+fn create_sequencer_args(cluster: &Cluster) -> Args {
     let (client, root) = (&cluster.client, cluster.directory.path());
     let (network, key, directory) =
         (root.join("network.json"), root.join("builder.key"), root.join("rollup"));
     fs::write(&network, client.network().to_json()).unwrap();
     fs::write(&key, get_builder_seed().to_key_file()).unwrap();
-    let args = Args {
+    Args {
         bootstrap_peers: Vec::new(),
         network,
         key: Some(key),
         follow: None,
         core: 1,
-        directory: directory.clone(),
+        directory,
         block_count: 0,
-    };
+    }
+}
+
+#[tokio::test]
+async fn rollup_resumes_without_losing_or_repeating_a_block() {
+    let cluster = Cluster::start(Parameters { rotation_slots: 4, ..get_parameters(6) }).await;
+    let (client, root) = (&cluster.client, cluster.directory.path());
+    let args = create_sequencer_args(&cluster);
+    let directory = args.directory.clone();
     let run_until = async |block_count| run_rollup(Args { block_count, ..args.clone() }).await;
     let get_receipt_path = |height| directory.join(format!("block-{height}.receipt"));
     let wait_for_window_end =
@@ -90,4 +101,55 @@ async fn rollup_resumes_without_losing_or_repeating_a_block() {
     let args = Args { core: 0, block_count: 5, directory: root.join("late-follower"), ..args };
     let result = timeout(Duration::from_secs(120), run_rollup(args)).await;
     assert!(result.unwrap().unwrap_err().to_string().contains("block 0 has expired"));
+}
+
+/// Outputs a payload of eight bytes as a block's height, without running the program.
+struct FalseHeightRefiner;
+
+impl Refiner for FalseHeightRefiner {
+    fn has_program(&self, _: &CodeHash) -> bool {
+        true
+    }
+
+    fn refine(&self, input: &ItemInput<'_>) -> Result<ItemOutput, RefineFailure> {
+        let payload = input.item.payload.to_vec();
+        match payload.len() {
+            8 => Ok(ItemOutput { result: Ok(payload), exports: Vec::new(), gas_used: 1 }),
+            _ => BuiltinRefiner.refine(input),
+        }
+    }
+}
+
+#[tokio::test]
+async fn follower_skips_false_reports_of_the_next_height_and_of_a_far_one() {
+    let code_hash = hash_many(&[include_bytes!("../../../../programs/blobs/ledger.jam")])[0].into();
+    let programs = [ProgramId::get_builtins(), vec![ProgramId(code_hash)]].concat();
+    let genesis =
+        Genesis::with_programs(Parameters { rotation_slots: 4, ..get_parameters(6) }, programs);
+    let cluster = Cluster::start_with_refiner(genesis, Arc::new(FalseHeightRefiner)).await;
+    let (client, root, key) = (&cluster.client, cluster.directory.path(), get_builder_key());
+    for height in [1_u64, 100] {
+        let builder = PackageBuilder::new(code_hash).payload(&height.to_le_bytes());
+        let receipt = cluster.certify(1, builder).await;
+        assert!(receipt.guarantee().report().results[0].result.is_ok());
+    }
+    // The follower's cursor passes both reports before the first block exists.
+    let (args, slot) = (create_sequencer_args(&cluster), client.get_current_slot());
+    let args = Args { block_count: 2, ..args };
+    let (follow, directory) = (Some(key.public()), root.join("follower"));
+    let read_open_slot = || {
+        let bytes = fs::read(root.join("follower/checkpoint.json")).ok()?;
+        let checkpoint: serde_json::Value = serde_json::from_slice(&bytes).unwrap();
+        Some(checkpoint["cursor"].as_str()?.parse::<Cursor>().unwrap().get_first_open_slot())
+    };
+    let sequencer = async {
+        while read_open_slot() <= Some(slot) {
+            client.wait_for_slot(client.get_current_slot() + 1).await;
+        }
+        run_rollup(args.clone()).await
+    };
+    let follower = run_rollup(Args { key: None, follow, directory, ..args.clone() });
+    let states = timeout(Duration::from_secs(300), try_join(sequencer, follower)).await;
+    let (expected, actual) = states.unwrap().unwrap();
+    assert_eq!(actual, expected);
 }

@@ -488,6 +488,79 @@ fn importer_follows_an_exporter_that_the_listing_of_its_core_has_missed() {
 }
 
 #[test]
+fn importer_follows_an_exporter_that_the_sampled_listers_lack() {
+    run(async |cluster| {
+        let filter = PackageFilter { cores: [0].into(), builder: None };
+        let mut follower =
+            resume_from(cluster, &Cursor::new(cluster.schedule.network(), filter, 0));
+        assert_eq!(collect_hashes(cluster, &mut follower, 1).await, []);
+        cluster.wait_for_slot(cluster.get_slot() + 1).await;
+        let exporter = certify_state(cluster, 1, None).await;
+        let importer = certify_state(cluster, 2, Some(exporter.hash().into())).await;
+        let (report_hash, page_count) = (exporter.report.hash(), Arc::new(AtomicUsize::new(0)));
+        for host in cluster.list_hosts() {
+            let page_count = page_count.clone();
+            cluster.get_host(host).behavior.lock().rewrite =
+                Some(Box::new(move |context, message| {
+                    if context.kind == kind::LIST_GUARANTEES
+                        && let Ok(mut page) = codec::decode::<ListResponse>(&message)
+                        && page_count.fetch_add(1, Ordering::Relaxed) < 3
+                    {
+                        page.entries.retain(|each| each.report_hash != report_hash);
+                        return Some(codec::encode(&page));
+                    }
+                    Some(message)
+                }));
+        }
+        for package in [exporter, importer] {
+            assert_eq!(follower.next_package().await.unwrap().package_hash(), package.hash());
+        }
+    });
+}
+
+#[test]
+fn package_that_arrives_during_a_poll_does_not_count_as_an_earlier_exporter() {
+    run(async |cluster| {
+        let get_root = |package: &TestPackage| SegmentTreeRoot::from(package.exports.root());
+        for round in 0..12 {
+            let (origin_core, last_core) = [(0, 0), (0, 1), (1, 0)][usize::from(round % 3)];
+            cluster.wait_for_slot(cluster.get_slot() + 1).await;
+            let publish = |state: &[u8]| PackageBuilder::publish([&[round], state].concat().into());
+            let origin = cluster.prepare(origin_core, publish(&[0]));
+            certify(cluster, &origin).await;
+            if origin_core == 0 {
+                cluster.wait_for_slot(cluster.get_slot() + 1).await;
+            }
+            let exporter = cluster.prepare(0, publish(&[1]).import(get_root(&origin), 0));
+            certify(cluster, &exporter).await;
+            let importer = cluster.prepare(0, publish(&[0]).import(get_root(&exporter), 0));
+            certify(cluster, &importer).await;
+            let last = cluster.prepare(last_core, publish(&[1, 0]).import(get_root(&importer), 0));
+
+            // The follower repeats its survey until this request is answered.
+            for host in cluster.list_hosts() {
+                cluster.get_host(host).behavior.lock().rewrite =
+                    Some(Box::new(|context, message| {
+                        (context.kind != kind::FIND_DELETED_EXPORTER).then_some(message)
+                    }));
+            }
+            let filter = PackageFilter { cores: [0].into(), builder: None };
+            let cursor =
+                Cursor::new(cluster.schedule.network(), filter, exporter.signed.anchor_slot);
+            let mut follower = resume_from(cluster, &cursor);
+            let (first, ()) = tokio::join!(follower.next_package(), async {
+                cluster.wait_slots(1).await;
+                certify(cluster, &last).await;
+                for host in cluster.list_hosts() {
+                    cluster.get_host(host).behavior.lock().rewrite = None;
+                }
+            });
+            assert_eq!(first.unwrap().package_hash(), exporter.hash(), "round {round}");
+        }
+    });
+}
+
+#[test]
 fn importer_follows_an_exporter_if_a_slot_repeats_states() {
     run(async |cluster| {
         let get_root = |package: &TestPackage| SegmentTreeRoot::from(package.exports.root());
