@@ -91,7 +91,7 @@ async def test_mapping_of_an_unknown_parent_gives_no_receipt(devnet, client, rec
     importer = await client.submit_package(package)
     replies = {200: [b"\1" + importer.guarantee.encode(), b"\2" + importer.certificate.encode()]}
     # Every validator denies the parent.
-    replies[205] = [b"\1"]
+    replies |= {205: [b"\1"], 247: []}
     indices = range(devnet.network.parameters.validator_count)
     async with devnet.mock_validators(indices, replies) as (network, _), Client(network) as other:
         with pytest.raises(OutcomeUnknownError, match=r"not checked.* is unknown"):
