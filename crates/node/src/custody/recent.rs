@@ -79,7 +79,9 @@ impl Synchronizer {
         }
         let has_late_entries = recent.end < end && self.compare_listings(recent.end..end).await?;
         check_connections()?;
-        let late_end = end.min(slot.saturating_sub(DISTRIBUTION_SLOTS));
+        // Further slots may have become late during the comparison.
+        let late_end =
+            end.min(slot.max(self.chain.get_current_slot()).saturating_sub(DISTRIBUTION_SLOTS));
         if has_late_entries {
             // After a short outage, one round also closes the settled slots.
             let open_start = self.get_first_open_anchor().min(recent.end);
@@ -149,19 +151,26 @@ impl Synchronizer {
         let (mut live, late): (BTreeSet<_>, BTreeSet<_>) = (self.select_absent(entries).await?)
             .into_iter()
             .partition(|position| position.anchor_slot >= first_live_anchor);
+        let mut unstored = live.clone();
         while let Some(&first) = live.first() {
             let hashes =
                 Vec::from_iter(live.iter().take(COPY_BATCH_SIZE).map(|entry| entry.report_hash));
             let reply = self.recovery.copy_guarantees(&peer, &hashes, TrafficClass::Background);
             let mut guarantees = reply.await.unwrap_or_default();
             guarantees.retain(|guarantee| live.remove(&guarantee.into()));
-            self.store_guarantees(Origin::Live, guarantees).await?;
+            for position in self.store_guarantees(Origin::Live, guarantees).await? {
+                unstored.remove(&position);
+            }
             // A long reply is cut short, but never before its first guarantee.
             if live.contains(&first) {
                 return Ok(None);
             }
         }
-        Ok(Some(Listing { is_synced, has_late_entries: !late.is_empty() }))
+        // Ingest refuses a guarantee that has become late during the copy.
+        let first_live_anchor = self.chain.get_current_slot().saturating_sub(DISTRIBUTION_SLOTS);
+        let has_late_entries = !late.is_empty()
+            || unstored.first().is_some_and(|first| first.anchor_slot < first_live_anchor);
+        Ok(Some(Listing { is_synced, has_late_entries }))
     }
 
     async fn list_pages(&self, peer: &PeerDetails, anchors: Range<Slot>) -> Option<ListResponse> {
