@@ -196,7 +196,7 @@ fn slow_relays_limit_a_core_to_one_package_in_progress() {
 
 fn get_max_queueing_delay(cluster: &Cluster) -> Duration {
     let statuses = cluster.list_hosts().filter_map(|host| cluster.get_host(host).get_status());
-    statuses.map(|status| status.queueing_delay).max().unwrap()
+    statuses.map(|status| status.queueing_delay).max().expect("a host is running")
 }
 
 #[test]
