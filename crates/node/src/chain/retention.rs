@@ -44,6 +44,8 @@ pub struct RetentionClock {
     marks: Vec<Mark>,
     /// Whether the directory has records but no running time, and peers have not been asked yet.
     may_be_upgraded: bool,
+    /// Whether the saved floor shows that this release ran last, so that a running time may be lost.
+    pub(super) may_have_lost_time: bool,
 }
 
 impl RetentionClock {
@@ -60,7 +62,10 @@ impl RetentionClock {
             let running_time = Duration::ZERO;
             let times = BTreeSet::from([Duration::ZERO, saved_floor.floor]).into_iter();
             let marks = times.map(|confirmed_time| Mark { running_time, confirmed_time }).collect();
-            Self { running_time, marks, may_be_upgraded }
+            // Release 0.1.0 saved no floor.
+            let may_have_lost_time =
+                !saved_floor.is_of_earlier_release && !saved_floor.floor.is_zero();
+            Self { running_time, marks, may_be_upgraded, may_have_lost_time }
         })
     }
 
@@ -73,7 +78,7 @@ impl RetentionClock {
         Some(Self {
             running_time: Duration::from_millis(running_ms),
             marks: marks.collect(),
-            may_be_upgraded: false,
+            ..Self::default()
         })
     }
 

@@ -15,7 +15,11 @@ use coreguard_protocol::{
     },
 };
 use coreguard_request::{
-    methods::{CheckMayStop, ConfirmHandover, FinishHandover, GetCustodyStatus, GetProcessInfo},
+    Fanout,
+    methods::{
+        CheckMayStop, CheckShards, ConfirmHandover, FinishHandover, GetCustodyStatus,
+        GetProcessInfo,
+    },
     seals::{SealReader, SealTally, SlotVotes},
 };
 use coreguard_runtime::{Backoff, Pool, run_blocking};
@@ -29,6 +33,7 @@ use super::{
     Catalog,
     catalog::to_list_position,
     release::Releases,
+    revision::CONCURRENT_QUERY_COUNT,
     seals::{Closure, Seals},
 };
 use crate::{
@@ -184,6 +189,38 @@ impl Retirement {
         .await
     }
 
+    /// Returns whether the disk lacks a shard of this validator's tenure that it may have assured on
+    /// another volume. An intact disk lacks those of uncertified reports too, so a report does not count
+    /// if more than a third deny holding their shards.
+    async fn may_lack_assured_shard(&self, successor: &Successor) -> Result<bool, RequestError> {
+        let (store, chain) = (self.catalog.store.clone(), self.chain.clone());
+        let Successor { index, tenure_end, .. } = *successor;
+        let list_missing = move || {
+            let anchors = chain.get_deletable_anchor_end().min(tenure_end)..tenure_end;
+            store.list_missing(anchors, |core, shard_index| {
+                shard_index == chain.parameters().get_shard_index(core, index)
+            })
+        };
+        let missing = run_blocking(Pool::Background, list_missing).await?;
+        if missing.is_empty() || missing.len() > MAX_REQUESTED_POSITIONS {
+            return Ok(!missing.is_empty());
+        }
+        let positions = &Vec::from_iter(missing.into_iter().rev().map(to_list_position));
+        let epoch = self.chain.get_latest_epoch(
+            self.chain.parameters().get_epoch_index(self.chain.get_current_slot()),
+        );
+        let peers = Vec::from_iter(epoch.roster().validators.iter().map(Validator::to_peer));
+        let requests = peers
+            .into_iter()
+            .map(|peer| async move { self.peers.call::<CheckShards>(&peer, positions).await.ok() });
+        let replies =
+            Fanout::new(requests, CONCURRENT_QUERY_COUNT).collect_answers(usize::MAX).await;
+        Ok((0..positions.len()).any(|column| {
+            let denials = replies.iter().filter(|is_held| is_held.get(column) == Some(&false));
+            denials.count() < self.chain.parameters().confirmation_threshold()
+        }))
+    }
+
     /// Fails while `successor` may still obtain a shard of this validator's tenure, which could be on a
     /// volume that is not mounted here.
     async fn check_caught_up(&self, successor: &Successor) -> Result<(), RequestError> {
@@ -225,8 +262,11 @@ impl Retirement {
             *self.last_round_time.lock() = first_signature_time;
         }
         for successor in &successors {
-            if !self.has_tenure_data(successor).await? {
-                self.check_caught_up(successor).await?;
+            if let Err(error) = self.check_caught_up(successor).await
+                && (!self.has_tenure_data(successor).await?
+                    || self.may_lack_assured_shard(successor).await?)
+            {
+                return Err(error);
             }
         }
         let files = self.catalog.store.files().clone();

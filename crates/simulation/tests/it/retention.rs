@@ -455,3 +455,62 @@ fn refills_after_a_jump_do_not_delay_deletion() {
 fn refills_of_two_thirds_after_a_jump_do_not_delay_deletion() {
     check_deletion_after_jump_and_refills(4);
 }
+
+#[test]
+fn two_thirds_without_a_running_time_do_not_outvote_a_jump() {
+    // In the second case, the two validators whose times show the jump are down.
+    for killed_count in [4, 6] {
+        run_with(build_long_config(10_000), async |cluster| {
+            let packages = certify_and_jump(cluster, JUMP_SLOTS).await;
+            cluster.kill(0..killed_count);
+            for host in &cluster.hosts[..4] {
+                host.disk.remove(Path::new(RUNNING_TIME_PATH)).unwrap();
+            }
+            cluster.restart(0..4).await;
+            let is_lost =
+                |cluster: &Cluster| (0..4).any(|host| !cluster.has_shards(host, &packages));
+            assert!(!cluster.wait_until(30, is_lost).await, "{killed_count} hosts were killed");
+        });
+    }
+}
+
+#[test]
+fn one_new_shard_does_not_release_a_predecessor_without_its_volume() {
+    run_with(ClusterConfig { epoch_count: 4, ..ClusterConfig::new(1, 6) }, async |cluster| {
+        let packages = [certify_small(cluster, 0).await];
+        let successor = cluster.replace_validator(2, 100);
+        cluster.publish_schedule().await;
+        cluster.wait_for_slot(cluster.parameters().get_epoch_start(2)).await;
+        cluster.wipe_disk(2);
+        for host in [2, successor] {
+            cluster.get_host(host).behavior.lock().rewrite = Some(Box::new(|context, message| {
+                let is_shard_request = context.kind < 200 || context.kind == kind::COPY_SHARDS;
+                (!is_shard_request || !context.is_initiator).then_some(message)
+            }));
+        }
+        cluster.restart([2, successor]).await;
+        cluster.wait_slots(4).await;
+        let core = u16::from(cluster.get_guarantors(0).contains(&2));
+        let later = [certify_small(cluster, core).await];
+        wait_for_shards(cluster, 2, &later, 4).await;
+        // The successor obtains the new shard, and no other.
+        let root = codec::encode(&packages[0].report.package_spec.erasure_root);
+        cluster.get_host(successor).behavior.lock().rewrite =
+            Some(Box::new(move |context, message| {
+                let is_blocked = context.kind < 200 && message.starts_with(&root);
+                (!is_blocked).then_some(message)
+            }));
+        cluster.wait_for_slot(cluster.parameters().get_epoch_start(7)).await;
+        let client = cluster.create_client();
+        let fetch_may_stop =
+            async || client.fetch_network_status().await.unwrap().replaced_validators[0].may_stop;
+        assert!(cluster.has_shards(successor, &later));
+        assert!(!cluster.has_shards(successor, &packages));
+        assert!(!fetch_may_stop().await, "the predecessor is released");
+
+        cluster.get_host(successor).behavior.lock().rewrite = None;
+        wait_for_shards(cluster, successor, &packages, 80).await;
+        cluster.wait_slots(2).await;
+        assert!(fetch_may_stop().await);
+    });
+}
