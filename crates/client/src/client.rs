@@ -126,11 +126,8 @@ impl Client {
             Endpoint::new(EndpointConfig { link_mbit, seed: rng.random(), ..defaults }, socket)?;
         let recovery_config =
             RecoveryConfig { link_mbit, seed: rng.random(), ..Default::default() };
-        let schedule_fetcher = ScheduleFetcher {
-            endpoint: endpoint.clone(),
-            schedule: schedule.clone(),
-            class: TrafficClass::Critical,
-        };
+        let schedule_fetcher =
+            ScheduleFetcher::new(endpoint.clone(), schedule.clone(), TrafficClass::Critical);
         let address_book = Arc::new(
             AddressBook::new(endpoint.clone(), schedule.clone(), clock.clone())
                 .with_resolver(resolver),

@@ -26,6 +26,10 @@ pub enum Error {
          check the local clock and that the network's authority is running"
     )]
     UnknownEpoch { epoch: EpochIndex, end_epoch: EpochIndex },
+    #[error(
+        "too few validators confirm the schedule record of epoch {0}; check the network's status and retry"
+    )]
+    UnconfirmedRecord(EpochIndex),
     #[error(transparent)]
     Clock(ClockOffset),
     #[error("core is {core}, but must be below the network's core count, {core_count}")]

@@ -20,6 +20,7 @@ mod listed;
 mod lookup;
 mod package;
 mod peers;
+mod record_search;
 mod recovery;
 mod resolver;
 mod sample;

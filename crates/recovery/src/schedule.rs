@@ -8,15 +8,13 @@ use coreguard_protocol::{
     ChainView, EpochIndex, PeerDetails, Schedule, ScheduleError, Slot,
     messages::{GuaranteeLookup, ScheduleRequest},
 };
-use coreguard_request::{CallError, call, gather::Failure, methods::GetScheduleRange};
+use coreguard_request::{CallError, call, methods::GetScheduleRange};
 use coreguard_runtime::{Pool, run_blocking};
-use tokio::time::{Instant, timeout};
+use tokio::time::timeout;
 
-use crate::{Recovery, peers::Holder};
+use crate::Recovery;
 
 const PAGE_TIMEOUT: Duration = Duration::from_secs(5);
-/// The first peers in the order of latency have just answered a lookup.
-const MAX_HISTORY_PEER_COUNT: usize = 6;
 
 /// Why a peer supplied no records.
 #[derive(Debug, thiserror::Error)]
@@ -35,9 +33,16 @@ pub struct ScheduleFetcher {
     pub endpoint: Endpoint,
     pub schedule: Arc<Schedule>,
     pub class: TrafficClass,
+    /// Lets the concurrent replies of a lookup share one search.
+    pub(crate) search_lock: Arc<tokio::sync::Mutex<()>>,
 }
 
 impl ScheduleFetcher {
+    /// Creates a fetcher whose requests have traffic class `class`.
+    pub fn new(endpoint: Endpoint, schedule: Arc<Schedule>, class: TrafficClass) -> Self {
+        Self { endpoint, schedule, class, search_lock: Arc::default() }
+    }
+
     /// Fetches the missing records of `epochs`, until none is missing or `peer` has no more.
     pub async fn fetch_epochs(
         &self,
@@ -89,7 +94,7 @@ impl Recovery {
         Self { schedule_fetcher: Some(fetcher), ..self }
     }
 
-    /// Fetches the records that verify the guarantees in `lookup` from `peer`, which has sent it.
+    /// Fetches the records that verify the guarantees in `lookup`, which `peer` has sent.
     /// After a failure, their epochs are reported as unknown.
     pub(crate) async fn fetch_signer_records(&self, peer: &PeerDetails, lookup: &GuaranteeLookup) {
         if let (Some(fetcher), GuaranteeLookup::Found(guarantees)) =
@@ -97,7 +102,11 @@ impl Recovery {
         {
             for guarantee in guarantees {
                 let epochs = self.parameters().get_epoch_range(guarantee.slot..=guarantee.slot);
-                let _ = fetcher.fetch_epochs(peer, epochs).await;
+                self.fetch_named_records(fetcher, peer, epochs.clone()).await;
+                // A liar chooses the number of guarantees whose epochs have no record.
+                if fetcher.schedule.find_missing(epochs).is_some() {
+                    return;
+                }
             }
         }
     }
@@ -111,17 +120,8 @@ impl Recovery {
         let epochs = parameters.get_epoch_range(first_slot..=self.get_slot());
         let latest = fetcher.schedule.get_latest_epoch(epochs.end - 1);
         let epochs = epochs.start..latest.index();
-        if fetcher.schedule.find_missing(epochs.clone()).is_none() {
-            return;
-        }
-        let mut peers = self.rank_validators(&latest, 0..parameters.validator_count);
-        peers.truncate(MAX_HISTORY_PEER_COUNT);
-        let epochs = &epochs;
-        let fetch_records = |peer: Holder| async move {
-            let _ = fetcher.fetch_epochs(&peer.to_peer(), epochs.clone()).await;
-            fetcher.schedule.find_missing(epochs.clone()).map_or(Ok(()), |_| Err(Failure::Denied))
-        };
-        let deadline = Instant::now() + PAGE_TIMEOUT * MAX_HISTORY_PEER_COUNT as u32;
-        self.collect(self.plan_single_request(peers, 0), deadline, fetch_records).await;
+        while fetcher.schedule.find_missing(epochs.clone()).is_some()
+            && self.search_records(fetcher, &[], epochs.clone()).await == Some(true)
+        {}
     }
 }

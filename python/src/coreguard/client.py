@@ -85,8 +85,8 @@ class Client:
 
     @property
     def network(self) -> Network:
-        """The network, with every schedule record fetched so far."""
-        return self._peers.network
+        """The network, with each fetched schedule record that several validators have sent."""
+        return self._peers.confirmed_network
 
     async def submit_package(
         self,
@@ -202,6 +202,7 @@ class Client:
             return verify_receipt(self.network, contents)
         for record in decode_receipt(self.network, contents).records:
             await self._peers.fetch_schedule(record.first_epoch)
+            await self._peers.confirm_record(record.first_epoch)
         return verify_receipt(self.network, contents)
 
     @_limit_concurrency
@@ -276,7 +277,10 @@ class Client:
 
     async def fetch_schedule(self) -> None:
         """Adds the records of all epochs up to the current one to `network`."""
-        await self._peers.fetch_schedule_range(range(await self._peers.fetch_current_epoch()))
+        current_epoch = await self._peers.fetch_current_epoch()
+        await self._peers.fetch_schedule_range(range(current_epoch))
+        for epoch in range(current_epoch + 1):
+            await self._peers.confirm_record(epoch)
 
     async def _run_transfer(self, size: int, read: Callable[[Peers], Awaitable[T]]) -> T:
         return await self._read_limiter.run_transfer(

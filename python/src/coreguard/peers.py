@@ -11,7 +11,6 @@ from dataclasses import dataclass
 from typing import TypeVar
 
 from .addresses import Dialer
-from .codec import encode_int
 from .errors import (
     BusyError,
     CoreguardError,
@@ -21,9 +20,10 @@ from .errors import (
     UnavailableError,
 )
 from .hedging import cancel_tasks, run_hedged
-from .network import Network, Validator, decode_record_deltas
+from .network import Network, Validator
 from .progress import observe_progress
 from .receipt import Certificate, Guarantee, Receipt, build_receipt
+from .record_search import search_records
 from .transport import Connection, ConnectionPool
 
 T = TypeVar("T")
@@ -31,8 +31,6 @@ Request = Callable[[Connection, Validator], Awaitable[T]]
 
 _logger = logging.getLogger(__name__)
 
-_MAX_RECORD_LIST_SIZE = 16 << 20
-_MAX_EPOCH = 2**32 - 1
 _PREFETCH_EPOCH_COUNT = 5
 _READ_TIMEOUT_SECS = 30.0
 # Each byte of a reply extends its timeout by the time that it takes at this rate.
@@ -61,6 +59,8 @@ class Peers:
 
     def __init__(self, network: Network, bootstrap_peers: Sequence[Validator] = ()) -> None:
         self.network = network
+        self.confirmed_network = network
+        """`network` without the records that too few validators have sent. Receipts use it."""
         self._bootstrap_peers = bootstrap_peers
         self._dialer = Dialer(lambda: self.network, bootstrap_peers)
         self._pool = ConnectionPool(self._dial_validator)
@@ -94,8 +94,12 @@ class Peers:
         # Assurers may use the next epoch's keys, unless the schedule ends first.
         with suppress(UnavailableError):
             await self.fetch_schedule(certificate.epoch + 1)
-        certificate.verify(self.network, guarantee)
-        return build_receipt(self.network, guarantee, certificate)
+            await self.confirm_record(certificate.epoch + 1)
+        await self.confirm_record(self.network.parameters.get_epoch(guarantee.slot))
+        await self.confirm_record(certificate.epoch)
+        guarantee.verify(self.confirmed_network)
+        certificate.verify(self.confirmed_network, guarantee)
+        return build_receipt(self.confirmed_network, guarantee, certificate)
 
     async def fetch_guarantors(self, core: int) -> list[Validator]:
         """Returns the current guarantors of `core`, or none while the schedule is unavailable."""
@@ -142,22 +146,37 @@ class Peers:
 
     async def fetch_schedule(self, epoch: int, epoch_count: int = _PREFETCH_EPOCH_COUNT) -> None:
         """Fetches records (CE 233) of up to `epoch_count` epochs, until one covers `epoch`."""
-
-        async def request_records(connection: Connection, _: Validator) -> None:
-            gap_start = self.network.get_gap_start(epoch)
-            bounds = (gap_start, epoch, epoch + epoch_count)
-            request = b"".join(encode_int(min(bound, _MAX_EPOCH), 4) for bound in bounds)
-            [page] = await connection.send_request(233, [request], 1, _MAX_RECORD_LIST_SIZE)
-            records = decode_record_deltas(page, self.network.records[0].roster)
-            self.network = self.network.insert_records(records)
-            if self.network.get_gap_start(epoch) == gap_start <= epoch:
-                raise UnavailableError(f"the schedule ends at epoch {gap_start}")
-
         while not self.network.find_record(epoch):
-            # All validators of the last known record may have left.
-            validators = self.sort_validators(self._bootstrap_peers)
-            validators += self.sort_validators(self.network.records[-1].roster.validators)
-            await self.query_validators(validators, request_records)
+            await self._search_records(range(epoch, epoch + epoch_count), allow_unconfirmed=True)
+
+    async def confirm_record(self, epoch: int) -> None:
+        """Extends `confirmed_network` to `epoch` if `network` has it, or raises an error."""
+        is_known = self.network.find_record(epoch) is not None
+        while is_known and not self.confirmed_network.find_record(epoch):
+            epochs = range(epoch, epoch + _PREFETCH_EPOCH_COUNT)
+            await self._search_records(epochs, allow_unconfirmed=False)
+
+    async def _search_records(self, epochs: range, *, allow_unconfirmed: bool) -> None:
+        """Adds one page of records, or raises `UnavailableError`."""
+        base = self.network if allow_unconfirmed else self.confirmed_network
+        is_base_confirmed = base is self.confirmed_network
+        # All validators of the last known record may have left.
+        validators = self.sort_validators(self._bootstrap_peers)
+        for network in (self.network, base):
+            validators += self.sort_validators(network.records[-1].roster.validators)
+        records, is_agreed = await search_records(
+            base, epochs, validators, self.query_validator, allow_unconfirmed=allow_unconfirmed
+        )
+        if not (is_agreed and is_base_confirmed):
+            self.network = self.network.insert_records(records)
+            return
+        has_unconfirmed = self.network is not self.confirmed_network
+        network = self.confirmed_network = self.confirmed_network.insert_records(records)
+        if has_unconfirmed:
+            # A conflict drops all unconfirmed records.
+            with suppress(InvalidDataError):
+                network = self.network.insert_records(records)
+        self.network = network
 
     def sort_validators(self, validators: Iterable[Validator]) -> list[Validator]:
         """Orders `validators` randomly, with those that are unreachable or failed recently last."""

@@ -80,7 +80,7 @@ impl<'a> Verifier<'a> {
             _ if args.online => {
                 let client = self.get_client()?;
                 client.fetch_schedule().await?;
-                receipt.verify_with_schedule(client.schedule())
+                receipt.verify_with_schedule(&*client.confirm_records(0..u32::MAX).await)
             }
             Err(error @ ReceiptError::UnconfirmedValidators(_)) if args.offline => {
                 print_progress(format_args!("warning: {error}"));

@@ -151,14 +151,12 @@ impl Client {
         let epochs = [certificate.epoch, certificate.epoch.saturating_add(1)];
         let lacks_epoch = epochs.iter().any(|&index| self.schedule.get_epoch(index).is_none());
         let verify = || async {
+            let schedule = self.confirm_signers(&guarantee, &certificate).await?;
             report_update(Update::Verifying(true)).await;
             let _guard = verification_lock.lock().await;
-            let (schedule, guarantee, certificate) =
-                (self.schedule.clone(), guarantee.clone(), certificate.clone());
-            run_blocking(Pool::Short, move || {
-                VerifiedReceipt::new(&schedule, guarantee, certificate)
-            })
-            .await
+            let (guarantee, certificate) = (guarantee.clone(), certificate.clone());
+            let build_receipt = move || VerifiedReceipt::new(&schedule, guarantee, certificate);
+            run_blocking(Pool::Short, build_receipt).await.map_err(crate::Error::from)
         };
         let mut result = verify().await;
         if result.is_err() && lacks_epoch {

@@ -4,7 +4,7 @@
 //! epoch. More than a third of the validators are honest holders of each published record, so two
 //! thirds never contradict one. See `journal/bug-lying-validator-serves-retired-keys-record.md`.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use coreguard_network::TrafficClass;
 use coreguard_protocol::{
@@ -17,7 +17,7 @@ use coreguard_request::methods::GetScheduleRange;
 use coreguard_runtime::{Pool, run_blocking, run_durable_write};
 use futures::future::join_all;
 use jam_std_common::hash_encoded;
-use rand::seq::SliceRandom;
+use rand::seq::{IteratorRandom, SliceRandom};
 use rand_chacha::ChaCha8Rng;
 use tokio::time::sleep;
 
@@ -38,9 +38,12 @@ struct PeerView {
 pub struct ScheduleComparison {
     peers: Peers,
     log: Arc<ScheduleLog>,
-    /// Two thirds have shown the records before this epoch. Those are never replaced, so keys that
-    /// leak later cannot outvote them.
+    /// Two thirds have shown the records before this epoch, and no peer has contradicted them since.
     confirmed_end: EpochIndex,
+    /// The highest `confirmed_end` so far. No retired key can outvote the records before it.
+    max_confirmed_end: EpochIndex,
+    /// The first epoch of the page that [`Self::recheck_page`] compares next.
+    recheck_epoch: EpochIndex,
     views: BTreeMap<Public, PeerView>,
     rng: ChaCha8Rng,
 }
@@ -50,7 +53,15 @@ impl ScheduleComparison {
         // Records that the disk has lost may be followed by different ones.
         let confirmed_end = log.loaded_confirmed_end.min(log.schedule.end_epoch());
         let rng = peers.chain.create_rng("schedule comparison");
-        Self { peers, log, confirmed_end, views: BTreeMap::new(), rng }
+        Self {
+            peers,
+            log,
+            confirmed_end,
+            max_confirmed_end: confirmed_end,
+            recheck_epoch: 0,
+            views: BTreeMap::new(),
+            rng,
+        }
     }
 
     /// Returns, which stops the node, once it has replaced the stored records. Every task assumes
@@ -58,7 +69,7 @@ impl ScheduleComparison {
     pub async fn run(mut self) {
         let mut saved_end = self.log.loaded_confirmed_end;
         loop {
-            let (log, confirmed_end) = (self.log.clone(), self.confirmed_end);
+            let (log, confirmed_end) = (self.log.clone(), self.max_confirmed_end);
             // The store reports a failing disk, and the next slot tries again.
             if confirmed_end != saved_end
                 && run_durable_write(move || log.save_confirmed_end(confirmed_end)).await.is_ok()
@@ -66,11 +77,13 @@ impl ScheduleComparison {
                 saved_end = confirmed_end;
             }
             sleep(self.peers.chain.parameters().slot_duration()).await;
-            if confirmed_end == self.log.schedule.end_epoch() {
+            self.recheck_page().await;
+            if self.confirmed_end == self.log.schedule.end_epoch() {
                 continue;
             }
             for record in self.compare_with_sample().await {
                 if let Some(voters) = self.list_votes(&record)
+                    && self.check_replaceable(record.record.first_epoch)
                     && self.replace_records(record, voters).await
                 {
                     return;
@@ -80,15 +93,68 @@ impl ScheduleComparison {
         }
     }
 
+    /// Compares one page with one connected validator, and goes through all pages in turn. Peers that
+    /// have shown a record can lose it with their disks, and then accept another one.
+    async fn recheck_page(&mut self) {
+        let Peers { chain, endpoint } = &self.peers;
+        let records = chain.schedule.get_records(self.recheck_epoch, MAX_LISTED_RECORDS).0;
+        let (Some(first), Some(last)) = (records.first(), records.last()) else { return };
+        let epochs = first.record.first_epoch..last.record.epochs().end;
+        self.recheck_epoch = if epochs.end < chain.schedule.end_epoch() { epochs.end } else { 0 };
+        let epoch =
+            chain.get_latest_epoch(chain.parameters().get_epoch_index(chain.get_current_slot()));
+        let peers = epoch.roster().validators.iter().map(Validator::to_peer);
+        let connected = peers.filter(|peer| {
+            let state = endpoint.get_peer_state(&peer.id);
+            peer.id.0 != chain.own_key && state.is_connected && !state.is_unreachable
+        });
+        if let Some(peer) = connected.choose(&mut self.rng)
+            && let Some((view, Some(_))) = self.compare_page(&peer, epochs).await
+        {
+            if view.common_end < self.confirmed_end {
+                self.confirmed_end = view.common_end;
+                self.views.clear();
+            }
+            self.set_view(&peer, view);
+        }
+    }
+
+    fn set_view(&mut self, peer: &PeerDetails, view: PeerView) {
+        if self.views.insert(peer.id.0, view) != Some(view) && view.conflict.is_some() {
+            let first_epoch = view.common_end;
+            tracing::warn!(peer = %peer.id, first_epoch, "a peer has a different schedule record");
+        }
+    }
+
+    /// Returns whether two thirds may outvote the record at `first_epoch`, and logs a refusal. Keys may
+    /// leak after their retirement, so a confirmed record needs the current authority and validators.
+    fn check_replaceable(&self, first_epoch: EpochIndex) -> bool {
+        let (chain, schedule) = (&self.peers.chain, &self.log.schedule);
+        let is_replaceable = first_epoch >= self.max_confirmed_end
+            || (schedule.get_signer(first_epoch) == schedule.get_authority()
+                && chain
+                    .parameters()
+                    .has_retained_epoch(schedule.end_epoch(), chain.get_current_slot()));
+        if !is_replaceable {
+            tracing::error!(
+                first_epoch,
+                "two thirds of the validators have a different schedule record, but retired keys may \
+                 have forged it; see \"Different records\" in the operator guide"
+            );
+        }
+        is_replaceable
+    }
+
     /// Returns the rosters that decide the record which starts at `first_epoch`. A false record may
     /// have appointed the current validators, so the members of the record before it also ask each
-    /// other, while its packages are retained.
+    /// other, while its packages are retained and it has never been confirmed.
     fn list_voting_rosters(&self, first_epoch: EpochIndex) -> Vec<Arc<Roster>> {
         let (chain, slot) = (&self.peers.chain, self.peers.chain.get_current_slot());
         let current = chain.get_latest_epoch(chain.parameters().get_epoch_index(slot));
-        let previous = (chain.parameters().has_retained_epoch(first_epoch, slot))
-            .then(|| chain.get_latest_epoch(first_epoch.saturating_sub(1)))
-            .filter(|epoch| epoch.find_validator(&chain.own_key).is_some());
+        let previous = (first_epoch >= self.max_confirmed_end
+            && chain.parameters().has_retained_epoch(first_epoch, slot))
+        .then(|| chain.get_latest_epoch(first_epoch.saturating_sub(1)))
+        .filter(|epoch| epoch.find_validator(&chain.own_key).is_some());
         [current].into_iter().chain(previous).map(|epoch| epoch.roster().clone()).collect()
     }
 
@@ -132,10 +198,7 @@ impl ScheduleComparison {
         let replies = join_all(sample.iter().map(|peer| self.compare_next_page(peer))).await;
         for (peer, reply) in sample.iter().zip(replies) {
             let Some((view, record)) = reply else { continue };
-            if self.views.insert(peer.id.0, view) != Some(view) && record.is_some() {
-                let first_epoch = view.common_end;
-                tracing::warn!(peer = %peer.id, first_epoch, "a peer has a different schedule record");
-            }
+            self.set_view(peer, view);
             records.extend(view.conflict.zip(record));
         }
         records.into_values().collect()
@@ -145,13 +208,18 @@ impl ScheduleComparison {
         &self,
         peer: &PeerDetails,
     ) -> Option<(PeerView, Option<SignedRecord>)> {
-        let schedule = self.log.schedule.clone();
         let first_epoch = self.get_view(&peer.id.0).common_end.max(self.confirmed_end);
-        let request = ScheduleRequest {
-            gap_start: first_epoch,
-            first_epoch,
-            end_epoch: schedule.end_epoch(),
-        };
+        self.compare_page(peer, first_epoch..self.log.schedule.end_epoch()).await
+    }
+
+    async fn compare_page(
+        &self,
+        peer: &PeerDetails,
+        epochs: Range<EpochIndex>,
+    ) -> Option<(PeerView, Option<SignedRecord>)> {
+        let (schedule, first_epoch) = (self.log.schedule.clone(), epochs.start);
+        let request =
+            ScheduleRequest { gap_start: first_epoch, first_epoch, end_epoch: epochs.end };
         let page = self.peers.call::<GetScheduleRange>(peer, &request).await.ok()?;
         run_blocking(Pool::Short, move || {
             let (common_end, record) = schedule.compare_page(first_epoch, &page).ok()?;
@@ -176,6 +244,7 @@ impl ScheduleComparison {
                 break;
             }
             self.confirmed_end = epochs.end;
+            self.max_confirmed_end = self.max_confirmed_end.max(epochs.end);
         }
     }
 
@@ -211,8 +280,7 @@ impl ScheduleComparison {
         .await;
         // The validators of an old record may all have stopped, so the next process needs later ones.
         let class = TrafficClass::Background;
-        let fetcher =
-            ScheduleFetcher { endpoint: endpoint.clone(), schedule: schedule.clone(), class };
+        let fetcher = ScheduleFetcher::new(endpoint.clone(), schedule.clone(), class);
         let current_epoch = chain.parameters().get_epoch_index(chain.get_current_slot());
         voters.shuffle(&mut self.rng);
         let fetch_records = |peer| fetcher.fetch_epochs(peer, 0..current_epoch.saturating_add(1));

@@ -4,7 +4,12 @@ mod delta;
 mod history;
 mod proposal;
 
-use std::{collections::VecDeque, iter, ops::Range, sync::Arc};
+use std::{
+    collections::VecDeque,
+    iter,
+    ops::Range,
+    sync::{Arc, OnceLock},
+};
 
 use jam_std_common::hash_encoded;
 use parking_lot::{Mutex, RwLock};
@@ -51,13 +56,25 @@ pub struct Schedule {
     network: Network,
     history: RwLock<History>,
     epoch_cache: Mutex<VecDeque<Arc<Epoch>>>,
+    confirmed_copy: OnceLock<Arc<Self>>,
 }
 
 impl Schedule {
     /// Creates the schedule that holds only the network's first record.
     pub fn new(network: Network) -> Self {
         let history = RwLock::new(History::new(network.first_record(), network.authority()));
-        Self { network, history, epoch_cache: Mutex::default() }
+        Self { network, history, epoch_cache: Mutex::default(), confirmed_copy: OnceLock::new() }
+    }
+
+    /// Copies the records, unless that was done before. A client calls this before it adds a record
+    /// that too few validators have sent, and adds only confirmed ones to the copy.
+    pub fn create_confirmed_copy(&self) {
+        self.confirmed_copy.get_or_init(|| Arc::new(self.clone()));
+    }
+
+    /// Returns the result of [`Self::create_confirmed_copy`], or `None` if all records are confirmed.
+    pub fn get_confirmed_copy(&self) -> Option<&Arc<Self>> {
+        self.confirmed_copy.get()
     }
 
     /// Returns a copy that also has a receipt's records, which may have gaps between them.
@@ -240,7 +257,12 @@ impl Schedule {
 impl Clone for Schedule {
     fn clone(&self) -> Self {
         let history = RwLock::new(self.history.read().clone());
-        Self { network: self.network.clone(), history, epoch_cache: Mutex::default() }
+        Self {
+            network: self.network.clone(),
+            history,
+            epoch_cache: Mutex::default(),
+            confirmed_copy: OnceLock::new(),
+        }
     }
 }
 

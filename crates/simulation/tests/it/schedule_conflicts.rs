@@ -8,6 +8,7 @@ use coreguard_network::simulation::get_address;
 use coreguard_node::TaskFailure;
 use coreguard_protocol::{
     ChainView, RecordList, Schedule, ScheduleRecord, Slot, Validator, development,
+    messages::{GuaranteeKey, ScheduleRequest},
 };
 use coreguard_simulation::{Cluster, ClusterConfig, HostIndex};
 use coreguard_store::FileSystem;
@@ -184,7 +185,8 @@ fn repaired_validator_fetches_the_packages_that_it_could_not_verify() {
 #[test]
 fn confirmed_record_is_kept_against_keys_that_leak_later() {
     run_with(build_config(6), async |cluster| {
-        cluster.append_record(100, |_| {});
+        let new_key = development::get_seed(500).derive_signing_key().public();
+        append_signed(&cluster.schedule, 100, |record| record.next_authority = Some(new_key));
         cluster.publish_schedule().await;
         cluster.wait_slots(3).await;
         cluster.kill([0]);
@@ -208,6 +210,94 @@ fn client_does_not_take_a_record_that_only_one_running_validator_has() {
         futures::future::join_all(clients.iter().map(|client| client.fetch_epoch(2))).await;
         for client in clients {
             assert_eq!(client.schedule().end_epoch(), 102);
+        }
+    });
+}
+
+#[test]
+fn confirmed_record_yields_to_the_current_authority_and_validators() {
+    for validator_count in [6, 9] {
+        run_with(build_config(validator_count), async |cluster| {
+            cluster.append_record(100, |_| {});
+            cluster.publish_schedule().await;
+            cluster.wait_slots(5).await;
+            cluster.kill(cluster.list_hosts());
+            (1..validator_count).for_each(|host| cluster.wipe_disk(host));
+            cluster.restart(1..validator_count).await;
+            (1..validator_count)
+                .for_each(|host| append_signed(get_schedule(cluster, host), 50, |_| {}));
+            cluster.restart([0]).await;
+            assert_eq!(restart_exited(cluster, 10).await, [0]);
+            assert_eq!(get_schedule(cluster, 0).end_epoch(), 52);
+        });
+    }
+}
+
+/// Returns a client that has started while only validator 0 ran. Afterwards, all the others run.
+async fn create_misled_client(cluster: &mut Cluster) -> coreguard_client::Client {
+    cluster.kill([0]);
+    cluster.append_record(100, |_| {});
+    cluster.publish_schedule().await;
+    cluster.kill(1..6);
+    cluster.restart([0]).await;
+    append_signed(get_schedule(cluster, 0), 1_000, |_| {});
+    let client = cluster.create_client();
+    client.fetch_epoch(2).await.unwrap();
+    assert_eq!(client.schedule().end_epoch(), 1_002);
+    cluster.kill([0]);
+    cluster.restart(1..6).await;
+    cluster.wait_for_slot(cluster.parameters().get_epoch_start(4)).await;
+    client
+}
+
+#[test]
+fn receipt_has_no_record_that_one_validator_has_sent_in_an_outage() {
+    run_with(build_config(6), async |cluster| {
+        let client = create_misled_client(cluster).await;
+        let key = GuaranteeKey::Package(certify_small(cluster, 0).await.hash());
+        let other = cluster.create_client();
+        let guarantee = other.find_guarantee(key).await.unwrap();
+        let receipt = client.collect_receipt(&guarantee).await.unwrap();
+        receipt.to_receipt().verify_with_schedule(&cluster.schedule).unwrap();
+        let receipt = other.collect_receipt(&guarantee).await.unwrap();
+        client.verify_receipt(receipt.to_receipt()).await.unwrap();
+    });
+}
+
+/// An open bug: see `journal/bug-receipt-embeds-minority-record.md`.
+#[test]
+#[should_panic(expected = "the client keeps the second record")]
+fn client_drops_a_record_that_one_validator_has_sent_in_an_outage() {
+    run_with(build_config(6), async |cluster| {
+        let client = create_misled_client(cluster).await;
+        client.fetch_schedule().await.unwrap();
+        assert_eq!(client.schedule().end_epoch(), 102, "the client keeps the second record");
+    });
+}
+
+#[test]
+fn lookup_does_not_take_a_record_that_only_one_validator_has() {
+    run_with(build_config(6), async |cluster| {
+        for _ in 0..2 {
+            cluster.append_record(2, |_| {});
+        }
+        cluster.append_record(100, |_| {});
+        cluster.publish_schedule().await;
+        cluster.wait_for_slot(cluster.parameters().get_epoch_start(2) + 1).await;
+        let package_hash = certify_small(cluster, 0).await.hash();
+        cluster.wait_for_slot(cluster.parameters().get_epoch_start(7)).await;
+        let forged = Schedule::new(cluster.schedule.network().clone());
+        append_signed(&forged, 1, |_| {});
+        let request = ScheduleRequest { gap_start: 2, first_epoch: 2, end_epoch: 3 };
+        let [true_page, false_page] =
+            [&*cluster.schedule, &forged].map(|each| each.encode_page(&request));
+        cluster.get_host(0).behavior.lock().rewrite = Some(Box::new(move |_, message| {
+            Some(if message.starts_with(&true_page) { false_page.clone() } else { message })
+        }));
+        for _ in 0..30 {
+            let client = cluster.create_client();
+            client.find_guarantee(GuaranteeKey::Package(package_hash)).await.unwrap();
+            assert_eq!(client.schedule().get_records(2, 1), cluster.schedule.get_records(2, 1));
         }
     });
 }
