@@ -25,3 +25,8 @@ A developer found it while fixing `procedures/restored_validator_follows_retired
 
 - If neither side of a split has two thirds, both log "a peer has a different schedule record", and the operator chooses. No count can, since the liars may be on either side.
 - If the false records replace more than a third of the validators, a validator that is not in the last true record, or returns after that record's retention, stays misled. It sees two signed schedules, each confirmed by its own current validators. An honest validator sees exactly that when retired keys present a false schedule, so any rule that moves the first also moves the second. `false_roster_is_dropped_after_the_last_true_record_has_expired` is expected to fail.
+
+**A second look at both, without code.**
+
+- Validators 0 to 2 show record A, and 3 to 5 show B. Either A was published to 0 to 4 and two of them lie, or B to 1 to 5 and two of them lie. Validators 0 and 5 see the same in both cases, so any tie-break among validators drops a published record in one. Only the authority's records file can decide. A fresh signature of the authority for its own record, which would lower the threshold from two thirds, could automate the guide's procedure, and is left to try. `even_split_is_repaired` is expected to fail.
+- The expired record's validators could vote while the false roster is silent. That would pass the expected failure, whose invented validators do not run, but the liar has their keys and can run them. It would also let leaked old keys move an honest validator that is cut off before it has confirmed its records.

@@ -13,3 +13,5 @@ A related lead, which was not reproduced: pauses with stopped clocks that add up
 **Test.** The script.
 
 A second reading of this argument found no gap. The restored validators are deterministic functions of their disks, clocks and messages, and all three can equal those of the first history. A witness outside the rollback, such as the authority or a client, would have to be asked before the first signature after every start, and a snapshot of memory has no start.
+
+A third reading looked at the report instead of the signer. Its only input outside the package is the mapping, and a parent that is guaranteed in only one of the two histories cannot give the same one in both. Refusing all imports by hash would close the bug, but JAM's package format requires them. No fix is left to try.

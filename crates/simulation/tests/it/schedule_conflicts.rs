@@ -301,3 +301,34 @@ fn lookup_does_not_take_a_record_that_only_one_validator_has() {
         }
     });
 }
+
+/// An open bug: see `journal/bug-receipt-embeds-minority-record.md`.
+#[test]
+#[should_panic(expected = "a third has confirmed a record")]
+fn three_validators_do_not_confirm_a_second_record() {
+    run_with(build_config(9), async |cluster| {
+        cluster.kill(3..9);
+        (0..3).for_each(|host| append_signed(get_schedule(cluster, host), 1_000, |_| {}));
+        let client = cluster.create_client();
+        client.fetch_epoch(2).await.unwrap();
+        assert_eq!(
+            client.confirm_records(2..3).await.end_epoch(),
+            2,
+            "a third has confirmed a record"
+        );
+    });
+}
+
+/// An open bug: see `journal/bug-lying-validator-serves-retired-keys-record.md`.
+#[test]
+#[should_panic(expected = "the validators stay split")]
+fn even_split_is_repaired() {
+    run_with(build_config(6), async |cluster| {
+        for host in cluster.list_hosts() {
+            append_signed(get_schedule(cluster, host), if host < 3 { 100 } else { 200 }, |_| {});
+        }
+        restart_exited(cluster, 30).await;
+        let [first, last] = [0, 5].map(|host| get_schedule(cluster, host).end_epoch());
+        assert_eq!(first, last, "the validators stay split");
+    });
+}
