@@ -6,4 +6,6 @@ An independent tester of the runbook found it, with `runbook/first_upgraded_vali
 
 **Fix.** A validator fetches over CE 210 from a peer that refuses CE 233 as `Unsupported`.
 
+**Test.** `records_are_fetched_from_peers_of_a_release_without_ranges`.
+
 **Cost.** One refused request per fetch from such a peer.

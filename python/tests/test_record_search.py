@@ -2,26 +2,30 @@
 
 from dataclasses import replace
 from types import SimpleNamespace
+from typing import Any
 
 import pytest
+from harness import Deployment
 
 from coreguard import Client, UnavailableError
-from coreguard.network import Roster
+from coreguard.network import Roster, Validator
 from coreguard.peers import Peers
 
 
 @pytest.mark.parametrize("has_outage", [False, True])
-async def test_record_of_one_validator_is_not_confirmed(devnet, monkeypatch, has_outage):
+async def test_record_of_one_validator_is_not_confirmed(
+    devnet: Deployment, monkeypatch: pytest.MonkeyPatch, has_outage: bool
+) -> None:
     [first] = devnet.network.records
     epoch, validators = first.epochs.stop, first.roster.validators
     running = validators[:1] if has_outage else validators
 
-    async def query_validator(_, validator, request):
+    async def query_validator(_: Peers, validator: Validator, request: Any) -> Any:
         if validator not in running:
             raise UnavailableError("the validator is down")
         record = replace(first, first_epoch=epoch, epoch_count=1 + (validator == validators[0]))
 
-        async def send_request(*_):
+        async def send_request(*_: object) -> list[bytes]:
             return [record.encode_header() + bytes([record.epoch_count]) * 64]
 
         return await request(SimpleNamespace(send_request=send_request), validator)

@@ -241,7 +241,9 @@ impl ScheduleFollower {
         let peers = Peers { chain: self.chain.clone(), endpoint: self.fetcher.endpoint.clone() };
         while self.chain.schedule.end_epoch() < end_epoch {
             let schedule = self.chain.schedule.clone();
-            let message = peers.call::<GetSchedule>(peer, &schedule.end_epoch()).await?;
+            let Ok(message) = peers.call::<GetSchedule>(peer, &schedule.end_epoch()).await else {
+                break;
+            };
             if run_blocking(Pool::Short, move || schedule.extend(codec::decode(&message)?)).await?
                 == 0
             {

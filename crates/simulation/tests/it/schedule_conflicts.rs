@@ -4,11 +4,12 @@
 
 use std::sync::Arc;
 
-use coreguard_network::simulation::get_address;
+use coreguard_network::{Incoming, simulation::get_address};
 use coreguard_node::TaskFailure;
 use coreguard_protocol::{
-    ChainView, RecordList, Schedule, ScheduleRecord, Slot, Validator, development,
-    messages::{GuaranteeKey, ScheduleRequest},
+    ChainView, Reason, RecordList, Refusal, Schedule, ScheduleRecord, Slot, Validator, codec,
+    development,
+    messages::{GuaranteeKey, NodeStatus, ScheduleRequest, kind},
 };
 use coreguard_simulation::{Cluster, ClusterConfig, HostIndex};
 use coreguard_store::FileSystem;
@@ -330,5 +331,40 @@ fn even_split_is_repaired() {
         restart_exited(cluster, 30).await;
         let [first, last] = [0, 5].map(|host| get_schedule(cluster, host).end_epoch());
         assert_eq!(first, last, "the validators stay split");
+    });
+}
+
+#[test]
+fn records_are_fetched_from_peers_of_a_release_without_ranges() {
+    run_with(build_config(6), async |cluster| {
+        append_signed(&cluster.schedule, 100, |_| {});
+        for host in 1..6 {
+            let endpoint = cluster.impersonate(host);
+            let records = codec::encode(&cluster.schedule.get_record_message(2));
+            let status = codec::encode(&NodeStatus {
+                time_ms: 0,
+                schedule_end_epoch: 102,
+                first_signable_anchor: None,
+                first_synced_anchor: Slot::MAX,
+            });
+            tokio::spawn(async move {
+                while let Some(Incoming { kind, mut stream, .. }) = endpoint.accept().await {
+                    let reply = match kind {
+                        kind::GET_NODE_STATUS => status.clone(),
+                        kind::GET_SCHEDULE => records.clone(),
+                        _ => {
+                            stream.reset(Refusal::from(Reason::Unsupported).to_stream_code());
+                            continue;
+                        }
+                    };
+                    let _ = stream.receive_optional(usize::MAX).await;
+                    let _ = stream.send_all(vec![reply]).await;
+                    stream.finish();
+                }
+            });
+        }
+        cluster.restart([0]).await;
+        cluster.wait_slots(4).await;
+        assert!(has_true_records(cluster, 0));
     });
 }
