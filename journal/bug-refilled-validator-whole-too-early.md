@@ -6,6 +6,6 @@ An independent tester of the clients' recorded histories found it, with `soak/re
 
 **Fix.** The round ends by the slot after the comparison. A guarantee that becomes late during its copy, and is refused, now causes that round too.
 
-**Test.** The script.
+**Test.** `refilled_validator_is_synced_only_once_it_has_every_recent_package` fails without the first part. The second has no test.
 
 **Cost.** That round may cover a few more slots.

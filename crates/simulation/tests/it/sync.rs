@@ -10,10 +10,10 @@ use std::{
 };
 
 use coreguard_client::{Error, PackageBuilder};
-
+use coreguard_network::simulation::Link;
 use coreguard_protocol::{
     ChainView, Reason, Receipt, Schedule, Slot, VerifiedReceipt, codec,
-    messages::{GuaranteeKey, GuaranteeLookup, kind},
+    messages::{GuaranteeKey, GuaranteeLookup, ListRequest, kind},
 };
 use coreguard_simulation::{Cluster, ClusterConfig, HostIndex};
 use tokio::time::sleep;
@@ -404,5 +404,49 @@ fn replaced_validator_finishes_syncing_after_a_restart() {
         certify_series(cluster, 10).await;
         cluster.restart([2]).await;
         assert!(cluster.wait_until_signing(8).await);
+    });
+}
+
+/// A slot begins while the validator waits for its peers' listings.
+#[test]
+fn refilled_validator_is_synced_only_once_it_has_every_recent_package() {
+    let mut config = ClusterConfig::new(1, 6);
+    config.parameters.slot_ms = 1_000;
+    run_with(config, async |cluster| {
+        let mut packages = Vec::new();
+        cluster.wait_slots(30).await;
+        for _ in 0..10 {
+            cluster.wait_for_slot(cluster.get_slot() + 1).await;
+            packages.push(certify_small(cluster, 0).await);
+        }
+        cluster.wipe_disk(5);
+        let mut network = Some(cluster.network.clone());
+        let slow_link = Link { delay: Duration::from_millis(1_100), ..cluster.link };
+        cluster.get_host(5).behavior.lock().rewrite = Some(Box::new(move |context, message| {
+            // Only the first comparison after a start has no end slot.
+            if context.kind == kind::LIST_GUARANTEES
+                && context.is_initiator
+                && codec::decode(&message)
+                    .is_ok_and(|request: ListRequest| request.end_slot < Slot::MAX)
+                && let Some(network) = network.take()
+            {
+                network.set_link(5, slow_link);
+            }
+            Some(message)
+        }));
+        cluster.start_node(5).await.expect("the node starts");
+        let get_status = || cluster.get_host(5).get_status().expect("the node runs").custody;
+        let end_slot = cluster.get_slot() + 40;
+        while get_status().unsynced_slot_count > 0 {
+            assert!(cluster.get_slot() < end_slot, "host 5 is not synced after 40 slots");
+            sleep(Duration::from_secs(2)).await;
+            cluster.network.set_link(5, cluster.link);
+        }
+        let client = cluster.create_client();
+        for package in packages {
+            let request = package.report.hash().0;
+            let reply = exchange(client.endpoint(), 5, kind::GET_REPORT, &[&request]).await;
+            assert!(reply.is_ok(), "anchor_slot = {}: {reply:?}", package.signed.anchor_slot);
+        }
     });
 }
