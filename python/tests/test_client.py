@@ -8,7 +8,7 @@ from unittest.mock import patch
 
 import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
-from harness import generate_data, run_cli
+from harness import Deployment, generate_data, run_cli
 
 from coreguard import (
     MAX_FILE_SIZE,
@@ -237,3 +237,12 @@ async def test_reads_succeed_on_a_link_that_carries_one_reply_at_a_time(
         reads = [client.fetch_segments(receipt.guarantee, [0] * segment_count) for _ in range(3)]
         assert await asyncio.gather(*reads) == [[]] * 3
     assert attempt_count == expected_attempt_count
+
+
+async def test_report_check_does_not_wait_for_reads(devnet: Deployment, client: Client) -> None:
+    package = devnet.build_package(0, b"beside reads")
+    async with client._read_limiter.acquire_permits(8):
+        receipt = await client.submit_package(
+            package, timeout_secs=30, report_check=client.compute_report
+        )
+    assert receipt.report.package_hash == package.hash

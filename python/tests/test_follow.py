@@ -413,7 +413,7 @@ async def test_importer_follows_an_exporter_if_a_slot_repeats_states(
 
 
 @pytest.mark.parametrize(
-    ("origin_core", "origin_age", "last_core"), [(1, 1, 1), (1, 1, 2), (2, 0, 1)]
+    ("origin_core", "origin_age", "last_core"), [(1, 1, 1), (1, 1, 2), (2, 0, 1), (2, 0, 2)]
 )
 async def test_later_package_does_not_count_as_an_earlier_exporter(
     devnet: Deployment, client: Client, origin_core: int, origin_age: int, last_core: int

@@ -155,13 +155,13 @@ class Client:
         journal.append_entry(JournalEntry(core, anchor_slot, package.hash))
         return await submit_package(package)
 
-    @_limit_concurrency
     async def compute_report(
         self, package: Package, refinements: Sequence[Refinement] | None = None
     ) -> Report:
         """Fetches the imports of `package`, and returns the report that honest guarantors sign.
 
         Unless the program is `publish`, `refinements` must have the outcome of each work item.
+        It does not wait for queued reads, since the package could miss its signing window.
         """
         return await ReportChecker(self._peers, package, self._binary).compute_report(refinements)
 

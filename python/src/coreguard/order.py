@@ -13,7 +13,7 @@ from .report import Report
 from .search import fetch_header
 from .survey import Survey
 
-_MAX_EXPORTER_RANK = 3
+_MAX_EXPORTER_RANK = 5
 
 
 async def sort_by_imports(
@@ -80,7 +80,7 @@ async def _rank_exporters(
     peers: Peers, root: bytes, pending: Collection[Report], cursor: Cursor
 ) -> int:
     """Returns the highest rank of another exporter of `root` that over a third held in the slot of
-    `pending`, or else 0."""
+    `pending`, or else 0. One that imports from `pending` by hash does not count."""
     parameters, positions = peers.network.parameters, {each.position for each in pending}
     holders = await peers.fetch_holders(parameters.get_current_slot())
     survey = Survey(peers, holders, root, KeyKind.SEGMENTS_ROOT)
@@ -96,12 +96,13 @@ async def _rank_exporters(
     # This comes second, because a root is saved before its package is deleted.
     if await has_deleted_exporter(peers, root, first_slot):
         return _MAX_EXPORTER_RANK
-    rank = 0
+    rank, hashes = 0, {each.package_hash for each in pending}
     while others and rank < _MAX_EXPORTER_RANK:
         position = others.pop()
         validators = (each.validator for each in survey.holders_by_position[position])
         exporter = await fetch_guarantee(peers, validators, position.report_hash)
-        rank = max(rank, _rank_exporter(exporter.report, slot, cursor))
+        if hashes.isdisjoint(dict(exporter.report.mappings)):
+            rank = max(rank, _rank_exporter(exporter.report, slot, cursor))
     return rank
 
 
@@ -113,7 +114,9 @@ def _rank_exporter(exporter: Report, slot: int, cursor: Cursor) -> int:
     is_selected = cursor.is_selected(exporter)
     if is_selected and cursor.is_done(exporter.position):
         return _MAX_EXPORTER_RANK
-    return _MAX_EXPORTER_RANK - is_selected - (exporter.anchor_slot == slot)
+    is_same_slot = exporter.anchor_slot == slot
+    may_be_descendant = is_same_slot and any(each.import_count for each in exporter.digests)
+    return _MAX_EXPORTER_RANK - 2 * is_selected - is_same_slot - may_be_descendant
 
 
 def _may_import(report: Report, other: Report) -> bool:

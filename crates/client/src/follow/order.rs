@@ -18,7 +18,7 @@ use crate::{
 
 pub(super) const MAX_CONCURRENT_FETCHES: usize = 32;
 /// The rank of an exporter that counts as preceding its importer. See [`History::rank_exporter`].
-const MAX_EXPORTER_RANK: u8 = 3;
+const MAX_EXPORTER_RANK: u8 = 5;
 
 /// Certified packages that have not been returned yet.
 #[derive(Default)]
@@ -211,7 +211,7 @@ impl PendingPackages {
                     client.recovery.ask_all(&epoch, MIN_STRAGGLER_WAIT, deadline, ask).await;
                 let replies = Vec::from_iter(replies.into_iter().flatten().flatten());
                 if replies.len() >= parameters.two_thirds()
-                    && let Ok(rank) = history.rank_replies(replies, anchor_slot).await
+                    && let Ok(rank) = history.rank_replies(self, replies, anchor_slot).await
                 {
                     return rank;
                 }
@@ -231,6 +231,7 @@ impl History<'_> {
     /// `anchor_slot`, and has the exporters that it holds.
     async fn rank_replies(
         &self,
+        pending: &PendingPackages,
         replies: Vec<(bool, BTreeSet<ListPosition>)>,
         anchor_slot: Slot,
     ) -> Result<u8, Error> {
@@ -243,7 +244,11 @@ impl History<'_> {
             *holder_counts.entry(position).or_default() += 1;
         }
         holder_counts.retain(|_, count| *count >= threshold);
-        let exporters = self.client.find_listed(holder_counts.into_keys().collect()).await?;
+        let mut exporters = self.client.find_listed(holder_counts.into_keys().collect()).await?;
+        let hashes = BTreeSet::from_iter(pending.0.values().map(|(each, _)| each.package_hash()));
+        // One that imports from a pending package by hash is newer than that.
+        exporters
+            .retain(|each| each.report().sr_lookup.iter().all(|(hash, _)| !hashes.contains(hash)));
         Ok(exporters.iter().map(|each| self.rank_exporter(each, anchor_slot)).max().unwrap_or(0))
     }
 
@@ -255,7 +260,12 @@ impl History<'_> {
         if is_selected && self.is_finished(&exporter.into()) {
             return MAX_EXPORTER_RANK;
         }
-        MAX_EXPORTER_RANK - u8::from(is_selected) - u8::from(exporter.anchor_slot() == anchor_slot)
+        let is_same_slot = exporter.anchor_slot() == anchor_slot;
+        let may_be_descendant = is_same_slot && exporter.count_imports() > 0;
+        MAX_EXPORTER_RANK
+            - 2 * u8::from(is_selected)
+            - u8::from(is_same_slot)
+            - u8::from(may_be_descendant)
     }
 }
 

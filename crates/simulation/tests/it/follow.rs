@@ -497,6 +497,7 @@ fn importer_follows_an_exporter_that_the_sampled_listers_lack() {
         cluster.wait_for_slot(cluster.get_slot() + 1).await;
         let exporter = certify_state(cluster, 1, None).await;
         let importer = certify_state(cluster, 2, Some(exporter.hash().into())).await;
+        // The first poll asks up to eight listers, and takes three pages.
         let (report_hash, page_count) = (exporter.report.hash(), Arc::new(AtomicUsize::new(0)));
         for host in cluster.list_hosts() {
             let page_count = page_count.clone();
@@ -504,7 +505,7 @@ fn importer_follows_an_exporter_that_the_sampled_listers_lack() {
                 Some(Box::new(move |context, message| {
                     if context.kind == kind::LIST_GUARANTEES
                         && let Ok(mut page) = codec::decode::<ListResponse>(&message)
-                        && page_count.fetch_add(1, Ordering::Relaxed) < 3
+                        && page_count.fetch_add(1, Ordering::Relaxed) < 8
                     {
                         page.entries.retain(|each| each.report_hash != report_hash);
                         return Some(codec::encode(&page));
@@ -514,6 +515,35 @@ fn importer_follows_an_exporter_that_the_sampled_listers_lack() {
         }
         for package in [exporter, importer] {
             assert_eq!(follower.next_package().await.unwrap().package_hash(), package.hash());
+        }
+    });
+}
+
+#[test]
+fn descendant_on_another_core_does_not_count_as_an_earlier_exporter() {
+    run(async |cluster| {
+        let get_root = |package: &TestPackage| SegmentTreeRoot::from(package.exports.root()).into();
+        let ancestor = certify_small(cluster, 1).await;
+        for round in 0..16 {
+            cluster.wait_for_slot(cluster.get_slot() + 1).await;
+            // Either the last package names its parent's hash, or the first has no import.
+            let is_by_hash = round % 2 == 0;
+            let mut parent: Option<RootIdentifier> = is_by_hash.then(|| get_root(&ancestor));
+            let mut packages = Vec::new();
+            for (index, (core, state)) in [(1, 0), (0, 1), (0, 0), (1, 1)].into_iter().enumerate() {
+                let work = PackageBuilder::publish(vec![round, state].into());
+                let work = parent.into_iter().fold(work, |work, root| work.import(root, 0));
+                let package = cluster.prepare(core, work);
+                certify(cluster, &package).await;
+                let is_named = is_by_hash && index == 2;
+                parent = Some(if is_named { package.hash().into() } else { get_root(&package) });
+                packages.push(package);
+            }
+            let filter = PackageFilter { cores: [0].into(), builder: None };
+            let cursor =
+                Cursor::new(cluster.schedule.network(), filter, packages[1].signed.anchor_slot);
+            let first = resume_from(cluster, &cursor).next_package().await.unwrap();
+            assert_eq!(first.package_hash(), packages[1].hash(), "round {round}");
         }
     });
 }
