@@ -23,3 +23,5 @@ The client reads the core and the anchor slot from the package, and asks for tha
 **Cost.** 120 bytes per expired package instead of 80, and one more request per audited parent. By calculation, 340 parents per slot give each of 1,023 validators 5.3 packages to fetch and keep, at 4/3 of their size. Holders ask each other first, with up to 15 requests per attempt. The first holder decodes the parent's bundle if no guarantor caches it. None of this was measured at that count.
 
 **What remains.** The roots are not copied, so the verdict is lost once two thirds have been refilled or replaced between the parent's expiry and the audit (`expired_parents_are_verified_after_refills_of_two_thirds`). A refilled validator could poll for the parents by hash, but a report does not list the imports by root. Copying all roots from one peer would make a liar's vote permanent. Comparing them with a third needs a second set of seals, for expired slots, and was not built.
+
+Counting empty replies was unsafe, and `bug-refill-validates-false-mapping.md` restores the threshold of two thirds. See also `bug-parent-stored-once-per-child.md`.

@@ -16,7 +16,7 @@ from coreguard import SEGMENT_SIZE, Client, Cursor, Guarantee, Import, Report, U
 from coreguard.bundle import fetch_bundle, verify_bundle
 from coreguard.codec import decode_exact, encode_compact, encode_int, encode_list
 from coreguard.crypto import compute_hash
-from coreguard.expired_roots import list_parent_holders
+from coreguard.expired_roots import fetch_expired_root, list_parent_holders
 from coreguard.failover import wait_for_signable_slot
 from coreguard.limits import MAX_ACCUMULATE_GAS, MAX_REFINE_GAS
 from coreguard.merkle import _get_siblings, get_segment_shard_count
@@ -426,6 +426,23 @@ async def test_dispute_over_a_pvm_result_is_resolved(devnet, client):
         patch("coreguard.refutation.verify_bundle", verify_valid_bundle),
     ):
         assert (await client.find_guarantee(package.hash)).report == report
+
+
+async def test_empty_replies_do_not_confirm_an_expired_root(client, report):
+    send_request, root = Connection.send_request, report.segments_root
+
+    async def fetch_root(replies):
+        async def send_or_reply(connection, kind, *arguments, **options):
+            if kind == 253:
+                return [encode_list([encode_list(replies.pop(0) if replies else [])])]
+            return await send_request(connection, kind, *arguments, **options)
+
+        with patch.object(Connection, "send_request", send_or_reply):
+            return await fetch_expired_root(client._peers, report.package_hash)
+
+    assert await fetch_root([[root]] * 6) == root
+    with pytest.raises(UnavailableError, match="too few validators confirm"):
+        await fetch_root([[root]] * 5)
 
 
 def test_parent_holders_are_those_that_validators_select():

@@ -15,18 +15,20 @@ use futures::{FutureExt, future::try_join_all};
 use crate::{Client, Error, RequestError, client::REQUEST_TIMEOUT};
 
 impl Client {
-    /// Returns the root of each of `keys` that over a third of the validators name as the only one whose
-    /// shard they held, if two thirds name no other. Those include an honest holder of every certified
-    /// report, so no other root was certified. It fails if fewer answer, or if the silent validators
-    /// could confirm a further root.
+    /// Returns the root of each of `keys` that enough validators name as the only one whose shard they
+    /// held. It fails if under two thirds answer, or if the silent ones could confirm a further root.
+    ///
+    /// A package hash needs two thirds. Those include an honest holder of every certified report, so no
+    /// other root was certified. An empty reply shows nothing, since a holder may have lost its roots.
+    /// A key that is itself a root has no alternative, so over a third suffice.
     pub(crate) async fn fetch_expired_roots(
         &self,
         keys: &[GuaranteeKey],
     ) -> Result<BTreeMap<GuaranteeKey, SegmentTreeRoot>, Error> {
         let (mut confirmed, required) = (BTreeMap::new(), self.parameters().two_thirds());
-        let min_holder_count = self.parameters().confirmation_threshold();
-        let is_confirmed = |holder_count: usize, empty_count: usize| {
-            holder_count >= min_holder_count && holder_count + empty_count >= required
+        let get_min_holder_count = |key| match key {
+            GuaranteeKey::SegmentsRoot(_) => self.parameters().confirmation_threshold(),
+            _ => required,
         };
         for batch in keys.chunks(MAX_EXPIRED_KEYS) {
             let epoch = self.fetch_confirmed_epoch().await?;
@@ -44,24 +46,21 @@ impl Client {
                     }),
                 );
             let mut actual = 0;
-            // For each key, the replies without a root, and those with each sole root.
-            let mut tallies = vec![(0, BTreeMap::<SegmentTreeRoot, usize>::new()); batch.len()];
+            // For each key, the number of replies with each sole root.
+            let mut tallies = vec![BTreeMap::<SegmentTreeRoot, usize>::new(); batch.len()];
             let add_reply = |reply: Result<Vec<Vec<SegmentTreeRoot>>, RequestError>| {
                 actual += usize::from(match &reply {
                     // An earlier release has kept no roots.
                     Err(RequestError::Refused(refusal)) => refusal.reason == Reason::Unsupported,
                     reply => reply.is_ok(),
                 });
-                for ((&key, (empty_count, counts)), roots) in
+                for ((&key, counts), roots) in
                     batch.iter().zip(&mut tallies).zip(reply.unwrap_or_default())
                 {
-                    match roots[..] {
-                        [] => *empty_count += 1,
-                        [root] => *counts.entry(root).or_default() += 1,
-                        _ => {}
-                    }
-                    for (&root, &count) in counts.iter() {
-                        if is_confirmed(count, *empty_count) {
+                    if let [root] = roots[..] {
+                        let holder_count = counts.entry(root).or_default();
+                        *holder_count += 1;
+                        if *holder_count >= get_min_holder_count(key) {
                             confirmed.insert(key, root);
                         }
                     }
@@ -75,11 +74,10 @@ impl Client {
                 return Err(Error::TooFewAnswers { quorum: required, actual });
             }
             let validator_count = usize::from(self.parameters().validator_count);
-            for (key, (empty_count, counts)) in batch.iter().zip(tallies) {
+            for (key, counts) in batch.iter().zip(tallies) {
                 let holder_count = counts.into_values().max().unwrap_or(0);
-                let sufficient_count = (actual..=validator_count)
-                    .find(|count| is_confirmed(holder_count + count - actual, empty_count));
-                if let Some(quorum) = sufficient_count.filter(|_| !confirmed.contains_key(key)) {
+                let quorum = actual - holder_count + get_min_holder_count(*key);
+                if quorum <= validator_count && !confirmed.contains_key(key) {
                     return Err(Error::TooFewAnswers { quorum, actual });
                 }
             }

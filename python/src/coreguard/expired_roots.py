@@ -26,9 +26,10 @@ def list_parent_holders(validator_count: int, package_hash: bytes) -> list[int]:
 
 
 async def fetch_expired_root(peers: Peers, package_hash: bytes) -> bytes:
-    """Returns the only root that over a third of the validators held, if two thirds held no other.
+    """Returns the root that two thirds of the validators name as the only one that they held.
 
     Those include an honest holder of every certified report, so no other root was certified.
+    An empty reply shows nothing, since a holder may have lost its roots.
     """
     parameters = peers.network.parameters
     validators = await fetch_confirmed_validators(peers)
@@ -54,12 +55,10 @@ async def fetch_expired_root(peers: Peers, package_hash: bytes) -> bytes:
 
     counts, required_count = Counter[tuple[bytes, ...]](), parameters.quorum - 1
     async with aclosing(peers.poll_pooled(validators, request_roots, required_count)) as replies:
-        async for reply in replies:
-            counts[reply] += 1
-            for roots, count in counts.items():
-                is_held = len(roots) == 1 and count > parameters.max_faulty_count
-                if is_held and count + counts[()] >= required_count:
-                    return roots[0]
+        async for roots in replies:
+            counts[roots] += 1
+            if len(roots) == 1 and counts[roots] >= required_count:
+                return roots[0]
     raise UnavailableError(f"too few validators confirm a root of package 0x{package_hash.hex()}")
 
 

@@ -46,17 +46,16 @@ fn maintain(store: &Store, chain: &Chain, expired_anchor_end: Slot, is_save_due:
         chain.parameters().slot_duration().as_secs_f64() * MAX_SCRUB_BYTES_PER_SECOND;
     let scrub_bytes =
         (store.get_stats().section_bytes / MIN_SCRUB_CYCLE_SLOTS).min(max_scrub_bytes as u64);
+    // A package imports only from those that are retained at its anchor slot.
+    let oldest_parent_anchor = chain.parameters().get_oldest_retained_anchor(expired_anchor_end);
     let mut results = vec![
         // A disk that is too full for the roots must still be emptied.
         store.expired_roots().save_expiring(expired_anchor_end),
         store.expire(expired_anchor_end),
         // It has room for them now.
         store.expired_roots().save_expiring(expired_anchor_end),
-        // A package imports only from those that are retained at its anchor slot.
-        store
-            .expired_roots()
-            .remove_before(chain.parameters().get_oldest_retained_anchor(expired_anchor_end)),
-        store.parent_packages().maintain(expired_anchor_end),
+        store.expired_roots().remove_before(oldest_parent_anchor),
+        store.parent_packages().maintain(oldest_parent_anchor),
         chain.save_running_time(store.files()),
         store.maintain(),
         store.relocate_records(expired_anchor_end),

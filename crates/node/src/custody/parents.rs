@@ -92,7 +92,7 @@ struct PendingParent {
 }
 
 impl Catalog {
-    /// Returns the last anchor slot for which the package with `hash` is kept, and that package. An
+    /// Returns the slot under which the package with `hash` is stored, and that package. An
     /// unreadable one counts as absent, so that it is fetched again.
     pub fn find_parent(&self, hash: WorkPackageHash) -> Option<(Slot, Package)> {
         let (anchor_slot, encoded) = self.store.parent_packages().find_package(hash.0).ok()??;
@@ -200,16 +200,22 @@ impl Synchronizer {
         if parent.child_anchor_slot < self.chain.get_deletable_anchor_end() {
             return Ok(());
         }
+        // A copy outlives the records of its slot by one retention period, so it serves later children.
+        let min_slot = self.chain.parameters().get_oldest_retained_anchor(parent.child_anchor_slot);
         let package = match run_blocking(Pool::Short, move || catalog.find_parent(hash)).await {
-            Some((anchor_slot, _)) if anchor_slot >= parent.child_anchor_slot => return Ok(()),
+            Some((slot, _)) if slot >= min_slot => return Ok(()),
             Some((_, package)) => package,
             None => Box::pin(self.fetch_parent(parent)).await?,
         };
         // Ascending slots let the store merge its files.
         let anchor_slot = parent.child_anchor_slot.max(self.chain.get_current_slot());
-        let store = self.custody.catalog.store.clone();
-        let add_package =
-            move || store.parent_packages().add_package(hash.0, package.encoded(), anchor_slot);
+        let catalog = self.custody.catalog.clone();
+        let add_package = move || {
+            // The fetch for another child may have ended meanwhile.
+            if catalog.find_parent(hash).is_none_or(|(slot, _)| slot < min_slot) {
+                catalog.store.parent_packages().add_package(hash.0, package.encoded(), anchor_slot);
+            }
+        };
         run_blocking(Pool::Short, add_package).await;
         Ok(())
     }

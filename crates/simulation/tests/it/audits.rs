@@ -10,7 +10,8 @@ use coreguard_client::{
 };
 use coreguard_coding::{EncodedPackage, Exports};
 use coreguard_protocol::{
-    ChainView, CodeHash, SegmentTreeRoot, WorkReport, codec, development,
+    ChainView, CodeHash, SegmentTreeRoot, VerifiedGuarantee, WorkPackageHash, WorkReport, codec,
+    development,
     messages::{GuaranteeKey, Status, kind},
 };
 use coreguard_refine::{BuiltinRefiner, ItemInput, ItemOutput, RefineFailure, Refiner};
@@ -72,7 +73,7 @@ fn parent_with_too_few_shards_ends_the_audit_as_incomplete() {
 }
 
 #[test]
-fn expired_dependency_is_verified_only_if_two_thirds_name_no_other_root() {
+fn expired_dependency_is_verified_only_by_the_roots_of_two_thirds() {
     let mut config = ClusterConfig::new(1, 9);
     config.parameters.retention_slots = 16;
     run_with(config, async |cluster| {
@@ -100,7 +101,7 @@ fn expired_dependency_is_verified_only_if_two_thirds_name_no_other_root() {
         }
         assert!(!cluster.has_shards(0, &exporters));
         let other_root = SegmentTreeRoot::from([7; 32]);
-        let replies = [vec![other_root], vec![exporter.exports.root().into(), other_root]];
+        let replies = [vec![], vec![other_root], vec![exporter.exports.root().into(), other_root]];
         for (host, roots) in (0..4).zip(replies.into_iter().cycle()) {
             assert_eq!(run_audit().await, []);
             let reply = codec::encode(&vec![roots]);
@@ -339,9 +340,42 @@ fn expired_parents_beyond_the_matching_rate_are_verified() {
     });
 }
 
-/// Audits a child with one parent by hash and one by root, after both were deleted and
-/// `refill_count` of `validator_count` validators have lost their disks in turn.
-fn check_audit_after_refills(validator_count: u16, refill_count: u16) {
+#[test]
+fn parent_is_stored_once_for_all_its_children_and_then_removed() {
+    let mut config = ClusterConfig::new(1, 9);
+    config.parameters.retention_slots = 40;
+    run_with(config, async |cluster| {
+        let get_stored_len = |cluster: &Cluster| -> u64 {
+            let mut files = Vec::from_iter(cluster.get_host(0).disk.list_files());
+            files.retain(|(path, _)| path.to_string_lossy().contains("parent-packages"));
+            files.iter().map(|(_, len)| len).sum()
+        };
+        let (parent, mut receipts) = (certify_small(cluster, 0).await, Vec::new());
+        let mut stored_lens = Vec::new();
+        for _ in 0..7 {
+            let child = cluster.prepare(1, PackageBuilder::compute(1).import(parent.hash(), 0));
+            receipts.push(certify(cluster, &child).await);
+            cluster.wait_slots(6).await;
+            stored_lens.push(get_stored_len(cluster));
+        }
+        assert!(stored_lens.iter().all(|&len| len > 0 && len == stored_lens[0]), "{stored_lens:?}");
+
+        let guarantee = receipts.last().unwrap().guarantee();
+        let expiry_slot = cluster.parameters().get_expiry_slot(guarantee.anchor_slot());
+        cluster.wait_for_slot(expiry_slot - 2).await;
+        let audit = cluster.create_client().audit(guarantee, Arc::new(BuiltinRefiner)).await;
+        assert_eq!(audit.unwrap().unverified_dependencies, []);
+        assert!(cluster.wait_until(80, |cluster| get_stored_len(cluster) == 0).await);
+    });
+}
+
+/// Certifies a child with one parent by hash and one by root. Runs `scenario` with that child and hash,
+/// after both parents were deleted and `refill_count` of `validator_count` validators have lost their disks.
+fn run_after_refills(
+    validator_count: u16,
+    refill_count: u16,
+    scenario: impl AsyncFnOnce(&mut Cluster, &VerifiedGuarantee, WorkPackageHash),
+) {
     let mut config = ClusterConfig::new(1, validator_count);
     config.parameters.retention_slots = 100;
     run_with(config, async |cluster| {
@@ -359,8 +393,13 @@ fn check_audit_after_refills(validator_count: u16, refill_count: u16) {
             cluster.wait_slots(5).await;
         }
         cluster.wait_slots(10).await;
-        let audit =
-            cluster.create_client().audit(receipt.guarantee(), Arc::new(BuiltinRefiner)).await;
+        scenario(cluster, receipt.guarantee(), hash).await;
+    });
+}
+
+fn check_audit_after_refills(validator_count: u16, refill_count: u16) {
+    run_after_refills(validator_count, refill_count, async |cluster, guarantee, hash| {
+        let audit = cluster.create_client().audit(guarantee, Arc::new(BuiltinRefiner)).await;
         assert_eq!(audit.unwrap().unverified_dependencies, [], "some parents are unverified");
 
         // The refilled holders have copied the package, and no other validator has fetched it.
@@ -374,10 +413,10 @@ fn check_audit_after_refills(validator_count: u16, refill_count: u16) {
 
         // The impersonated validator is down. If its root is required, the caller must retry.
         endpoint.close().await;
-        let (client, guarantee) = (cluster.create_client(), receipt.guarantee());
+        let client = cluster.create_client();
         let result = client.audit(guarantee, Arc::new(BuiltinRefiner)).await;
         let holder_count = usize::from(validator_count - refill_count - 1);
-        if holder_count < cluster.parameters().confirmation_threshold() {
+        if holder_count < cluster.parameters().two_thirds() {
             let error = result.map(|audit| audit.unverified_dependencies).unwrap_err();
             assert!(client.is_audit_retriable(guarantee, &error), "{error}");
         } else {
@@ -387,13 +426,40 @@ fn check_audit_after_refills(validator_count: u16, refill_count: u16) {
 }
 
 #[test]
-fn expired_parents_are_verified_after_refills_of_over_a_third() {
-    check_audit_after_refills(9, 5);
-    check_audit_after_refills(21, 8);
+fn expired_parents_are_verified_after_refills_of_up_to_a_third() {
+    check_audit_after_refills(9, 2);
+    check_audit_after_refills(21, 7);
 }
 
 #[test]
 #[should_panic(expected = "some parents are unverified")]
-fn expired_parents_are_verified_after_refills_of_two_thirds() {
-    check_audit_after_refills(9, 6);
+fn expired_parents_are_verified_after_refills_of_over_a_third() {
+    check_audit_after_refills(9, 4);
+}
+
+#[test]
+fn refilled_validators_do_not_confirm_one_of_two_roots() {
+    run_after_refills(9, 2, async |cluster, guarantee, hash| {
+        // Hosts 5 to 8 name the mapped root, as would three liars and one holder of a second report.
+        for host in 2..5 {
+            cluster.get_host(host).behavior.lock().rewrite = Some(Box::new(|context, message| {
+                if context.kind != kind::FIND_EXPIRED_ROOTS {
+                    return Some(message);
+                }
+                let mut roots: Vec<Vec<SegmentTreeRoot>> = codec::decode(&message).unwrap();
+                roots[0] = vec![[7; 32].into()];
+                Some(codec::encode(&roots))
+            }));
+        }
+        let audit = cluster.create_client().audit(guarantee, Arc::new(BuiltinRefiner)).await;
+        assert_eq!(audit.unwrap().unverified_dependencies, [GuaranteeKey::Package(hash)]);
+    });
+}
+
+#[test]
+fn import_by_root_is_verified_after_refills_of_over_a_third() {
+    run_after_refills(9, 5, async |cluster, guarantee, hash| {
+        let audit = cluster.create_client().audit(guarantee, Arc::new(BuiltinRefiner)).await;
+        assert_eq!(audit.unwrap().unverified_dependencies, [GuaranteeKey::Package(hash)]);
+    });
 }
