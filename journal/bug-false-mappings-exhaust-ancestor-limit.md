@@ -1,6 +1,6 @@
 # A false report used up the ancestors that the correct one needed
 
-An independent tester of the clients found it, with `builders/false_mappings_exhaust_ancestor_limit`. Reads and imports by the hash of a package with five ancestors failed as disputed.
+An independent tester of the clients found it, with `builders/false_mappings_exhaust_ancestor_limit`. Reads and imports by the hash of a package with five ancestors failed as disputed. An independent tester of the custody and audit fixes found the same cause in Python, with `parents/five_disputes_disable_python_read`: each nested dispute resolved its ancestors again.
 
 **Cause.** All candidates shared one limit of 8, and each was charged for the same ancestors again.
 

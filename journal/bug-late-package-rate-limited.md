@@ -8,7 +8,7 @@ A comparison of `docs/guarantees.md` with that of 5c6e8ca found it, so it has no
 
 **Test.** `packages_that_arrive_three_slots_after_their_anchors_are_admitted_during_a_flood`. Three unit tests of `report_budget.rs` have the new counts.
 
-**Cost.** The unreserved part has one package less per builder. With four builders and 10-slot rotations, it starts at 8 instead of 12, so one lead admits a burst of three instead of five until unused reservations are released.
+**Cost.** The unreserved part has one package less per builder. With four builders and 10-slot rotations, it starts at 8 instead of 12, so one lead admits a burst of three instead of five until unused reservations are released. `bug-late-reservation-refuses-packages.md` restores a burst of four.
 
 ## The other new conditions
 

@@ -244,7 +244,8 @@ impl Admission {
         let arrival = Arrival {
             account,
             is_share,
-            is_reserved: allocation == Some(Allocation::Reserved),
+            is_reserved: allocation == Some(Allocation::Reserved)
+                || budget.is_first_package(request),
             anchor_slot,
             current_slot,
             data_len,

@@ -47,6 +47,7 @@ struct Backlog {
 pub struct Arrival {
     pub account: AccountKey,
     pub is_share: bool,
+    /// Whether the `ReportBudget` has a reservation for it, or has released one that it did not use.
     pub is_reserved: bool,
     pub anchor_slot: Slot,
     pub current_slot: Slot,

@@ -5,11 +5,12 @@
 //!
 //! Part of the budget is reserved: for each anchor slot, one package of each of up to
 //! `CORE_BUILDER_CAPACITY` builders. A reservation that is unused when its anchor stops being recent
-//! serves a late package of its builder for one slot. Then it joins the unreserved part, which all
-//! other packages share.
+//! serves a late package of its builder. Each builder keeps one of those, and any further one joins the
+//! unreserved part, which all other packages share.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    mem,
     ops::Range,
 };
 
@@ -19,6 +20,8 @@ pub struct ReportBudget {
     rotation: Range<Slot>,
     /// The reservations of each anchor slot.
     reservation_count: usize,
+    /// The anchor slots and builders of the admitted packages, unless the core has too many builders.
+    admitted_anchors: Option<BTreeSet<(Slot, Public)>>,
     /// An upper bound on what an earlier run of this validator signed in `rotation`.
     inherited_count: usize,
     admitted_hashes: BTreeSet<WorkPackageHash>,
@@ -54,6 +57,7 @@ impl ReportBudget {
     pub fn new(rotation: Range<Slot>, builder_count: usize, inherited_count: usize) -> Self {
         Self {
             reservation_count: builder_count.min(CORE_BUILDER_CAPACITY),
+            admitted_anchors: (builder_count <= CORE_BUILDER_CAPACITY).then(BTreeSet::new),
             inherited_count,
             admitted_hashes: BTreeSet::new(),
             repeated_count: 0,
@@ -67,9 +71,7 @@ impl ReportBudget {
     /// Returns what would pay for `request` in `current_slot`, or `None` if it must wait for a later slot.
     pub fn check(&mut self, request: BudgetRequest, current_slot: Slot) -> Option<Allocation> {
         if current_slot > self.current_slot {
-            (self.current_slot, self.led_count) = (current_slot, 0);
-            self.reserved_builders =
-                self.reserved_builders.split_off(&self.get_reserved_anchors().start);
+            self.advance_slot(current_slot);
         }
         if self.admitted_hashes.contains(&request.package_hash) {
             return Some(Allocation::Existing);
@@ -85,9 +87,21 @@ impl ReportBudget {
             .then_some(Allocation::Unreserved)
     }
 
+    /// Returns whether `request` is its builder's first package of an anchor slot of this rotation, on
+    /// a core that reserves one for every builder. That reservation may have been released.
+    pub fn is_first_package(&self, request: BudgetRequest) -> bool {
+        let key = (request.anchor_slot, request.builder);
+        !request.is_repeated
+            && self.rotation.contains(&request.anchor_slot)
+            && self.admitted_anchors.as_ref().is_some_and(|anchors| !anchors.contains(&key))
+    }
+
     /// Counts a package for which [`Self::check`] has just returned `allocation`.
     pub fn charge(&mut self, request: BudgetRequest, allocation: Allocation) {
         self.admitted_hashes.insert(request.package_hash);
+        if let Some(anchors) = self.admitted_anchors.as_mut().filter(|_| !request.is_repeated) {
+            anchors.insert((request.anchor_slot, request.builder));
+        }
         match allocation {
             Allocation::Reserved => {
                 if let Some(slot) = self.find_reservation(request) {
@@ -102,6 +116,26 @@ impl ReportBudget {
         }
     }
 
+    /// Releases the reservations of past slots, except one for each builder that has no other late one.
+    fn advance_slot(&mut self, current_slot: Slot) {
+        let (old_start, old_count) = (self.get_reserved_anchors().start, self.count_unreserved());
+        (self.current_slot, self.led_count) = (current_slot, 0);
+        let late_slot = self.get_reserved_anchors().start;
+        let retained = self.reserved_builders.split_off(&late_slot);
+        let past_builders = mem::replace(&mut self.reserved_builders, retained);
+        // It excludes the reservations that other builders or an earlier run have used.
+        let released_count = self.count_unreserved() - old_count;
+        let has_unused_reservation = |builder: &Public| {
+            let used_count = past_builders.values().filter(|used| used.contains(builder)).count();
+            used_count < (old_start..late_slot).len()
+        };
+        if self.rotation.contains(&current_slot)
+            && let Some(builders) = self.reserved_builders.get_mut(&late_slot)
+        {
+            builders.extract_if(.., has_unused_reservation).take(released_count).for_each(drop);
+        }
+    }
+
     /// The previous slot counts, because a package sent at its end arrives in the current one. The slot
     /// before that is for late packages, which thus take no reservation from a recent one.
     fn get_reserved_anchors(&self) -> Range<Slot> {
@@ -113,6 +147,14 @@ impl ReportBudget {
         let anchors = self.get_reserved_anchors();
         // No package uses a slot before its anchor, which an earlier run may have used.
         let slot = request.anchor_slot.max(anchors.start);
+        // Nothing is released in the first slot, so a burst needs its builder's late reservation too.
+        let is_first_burst = self.current_slot == self.rotation.start
+            && self.inherited_count == 0
+            && self
+                .reserved_builders
+                .get(&slot)
+                .is_some_and(|used| used.contains(&request.builder));
+        let slot = if is_first_burst { anchors.start } else { slot };
         let is_unused = self.reserved_builders.get(&slot).is_none_or(|builders| {
             builders.len() < self.reservation_count && !builders.contains(&request.builder)
         });
@@ -206,6 +248,7 @@ mod tests {
         for (request, expected_count) in [
             (share, 1 + 8),
             (BudgetRequest { is_share: false, ..share }, 1 + 2),
+            (BudgetRequest { is_share: false, anchor_slot: 10, ..share }, 4),
             (BudgetRequest { is_repeated: true, anchor_slot: 9, ..share }, 4),
         ] {
             let mut budget = ReportBudget::new(ROTATION, 4, 0);

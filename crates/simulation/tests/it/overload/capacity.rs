@@ -1,6 +1,6 @@
 //! Cores with several builders: a group signs no more than assurers accept, and reserves first packages.
 
-use coreguard_protocol::CORE_BUILDER_CAPACITY;
+use coreguard_protocol::{CORE_BUILDER_CAPACITY, Slot};
 
 use super::*;
 
@@ -90,6 +90,51 @@ fn packages_that_arrive_three_slots_after_their_anchors_are_admitted_during_a_fl
             cluster.wait_for_slot(cluster.get_slot() + 1).await;
         }
     });
+}
+
+#[test]
+fn idle_core_admits_a_burst_of_four_in_the_first_slot_of_a_rotation() {
+    run_with_builders(CORE_BUILDER_CAPACITY as u32, async |cluster, builders| {
+        let lead = cluster.get_guarantors(0)[0];
+        assert_eq!(count_certified(cluster, &builders[..1], lead, 4).await, 4);
+    });
+}
+
+/// One builder sends a package per slot, but `delayed_count` consecutive ones four slots late.
+/// Three others each offer `other_count` per slot.
+fn check_delayed_packages(delayed_count: Slot, other_count: usize) {
+    run_with_builders(CORE_BUILDER_CAPACITY as u32, async |cluster, builders| {
+        let (steady, mut queue) = (&builders[0], Vec::new());
+        let delayed_offsets = 2 * ROTATION_SLOTS + 1..=2 * ROTATION_SLOTS + delayed_count;
+        for offset in 0..3 * ROTATION_SLOTS {
+            let group = cluster.get_guarantors(0);
+            for lead in group.into_iter().cycle().take(other_count) {
+                count_certified(cluster, &builders[1..], lead, 1).await;
+            }
+            let delay_slots = if delayed_offsets.contains(&offset) { 4 } else { 0 };
+            queue.push((offset + delay_slots, steady.prepare(cluster, 1_000, Duration::ZERO)));
+            for (_, package) in queue.iter().filter(|(due_offset, _)| *due_offset == offset) {
+                submit_to(&steady.client, group[0], &package.signed).await.unwrap();
+            }
+            cluster.wait_for_slot(cluster.get_slot() + 1).await;
+        }
+    });
+}
+
+#[test]
+fn one_delayed_package_is_admitted_during_a_flood() {
+    check_delayed_packages(1, 6);
+}
+
+#[test]
+fn consecutive_delayed_packages_are_admitted_whatever_the_backlog() {
+    check_delayed_packages(4, 1);
+}
+
+#[test]
+#[should_panic(expected = "RateLimited")]
+fn consecutive_delayed_packages_are_admitted_during_a_flood() {
+    check_delayed_packages(4, 6);
 }
 
 #[test]
