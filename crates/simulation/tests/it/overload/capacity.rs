@@ -132,9 +132,26 @@ fn consecutive_delayed_packages_are_admitted_whatever_the_backlog() {
 }
 
 #[test]
-#[should_panic(expected = "RateLimited")]
 fn consecutive_delayed_packages_are_admitted_during_a_flood() {
     check_delayed_packages(4, 6);
+}
+
+#[test]
+#[should_panic(expected = "RateLimited")]
+fn four_late_packages_are_admitted_in_the_first_slot_of_a_rotation() {
+    run_with_builders(CORE_BUILDER_CAPACITY as u32, async |cluster, builders| {
+        let (builder, mut packages) = (&builders[0], Vec::new());
+        for _ in 0..4 {
+            cluster.wait_slots(2).await;
+            packages.push(builder.prepare(cluster, 1_000, Duration::ZERO));
+        }
+        cluster.wait_for_rotation().await;
+        for package in packages {
+            submit_to(&builder.client, cluster.get_guarantors(0)[0], &package.signed)
+                .await
+                .unwrap();
+        }
+    });
 }
 
 #[test]
