@@ -9,3 +9,5 @@ An independent tester of the store found it: `durability/full_disk_restart_stops
 **Test.** `appended_state_advances_across_restarts_on_a_full_disk`.
 
 **Cost.** A file system that copies on write may refuse the overwrite too. Deletion then needs one run that lasts until a section expires.
+
+**Open.** Every overwrite uses the same block. If a power loss destroys it, the value from before the disk was full returns. Alternating between two blocks was not built. The expected failure is `destroyed_overwrite_on_a_full_disk_keeps_the_previous_value`.

@@ -9,3 +9,5 @@ An independent tester of section relocation found it: `relocation/full_disks_los
 **Test.** `roots_that_a_full_disk_refuses_are_served_and_saved_later`.
 
 **Cost and limits.** Up to 160 MiB of memory. The roots are still lost if the process ends before the disk accepts them, which takes longer than the deletion only if another program takes the freed space. That program would take the space of a reserve file too.
+
+The expected failure is `roots_that_a_full_disk_refuses_survive_a_restart`.

@@ -78,6 +78,8 @@ class FaultInjector:
             if kind == "pause":
                 self.record_fault(kind, node.name)
                 return self.pause_node(node, lambda: cluster.sleep_slots(duration))
+            identity_path = node.data_directory / "identity"
+            header = identity_path.read_bytes() if identity_path.exists() else None
             if kind == "flip_bits":
                 # Under the running process first, so that both reads and start-up meet damage.
                 fault = self.record_fault(kind, node.name, node)
@@ -93,6 +95,8 @@ class FaultInjector:
                 shutil.rmtree(node.data_directory / "index")
             elif kind == "truncate":
                 detail += " " + truncate_file(node, rng)
+            if header and kind in ("flip_bits", "truncate"):
+                keep_one_header(node, header)
             if kind != "flip_bits":
                 self.record_fault(kind, detail, node if kind in DISK_FAULTS else None)
             # These kills hit start-up, sync and repair.
@@ -194,6 +198,14 @@ class FaultInjector:
         cluster.authority_key_file = "next-authority.key"
         self.record_fault("authority_changes_key")
         cluster.start_authority()
+
+
+def keep_one_header(node: Node, header: bytes) -> None:
+    """Restores `identity` of the stopped `node` unless a section starts with `header`. A validator
+    must refuse a directory whose owner it cannot read."""
+    sections = node.data_directory.glob("sections/*")
+    if not any(path.read_bytes().startswith(header) for path in sections):
+        (node.data_directory / "identity").write_bytes(header)
 
 
 def flip_bits(node: Node, rng: random.Random) -> str:
