@@ -79,7 +79,6 @@ fn roots_that_a_full_disk_refuses_are_served_and_saved_later() {
 }
 
 #[test]
-<<<<<<< HEAD
 fn parent_packages_survive_a_full_disk_merges_and_power_losses_until_they_are_removed() {
     let disk = MemoryFileSystem::new(1);
     let build_package =
@@ -105,7 +104,9 @@ fn parent_packages_survive_a_full_disk_merges_and_power_losses_until_they_are_re
         let encoded = find_package(slot as u8).map(|(_, encoded)| encoded);
         assert!(encoded == (slot >= 10).then(|| build_package(slot)), "slot {slot}");
     }
-=======
+}
+
+#[test]
 #[should_panic(expected = "the root is lost")]
 fn roots_that_a_full_disk_refuses_survive_a_restart() {
     let (disk, records) = (MemoryFileSystem::new(1), create_records(20, 1));
@@ -118,5 +119,4 @@ fn roots_that_a_full_disk_refuses_survive_a_restart() {
     disk.crash();
     let roots = find_roots(&open_store(&disk), &records[0]);
     assert_eq!(roots[0], [records[0].entry.segments_root].into(), "the root is lost");
->>>>>>> f01e769 (Add expected failures for full disks, and keep one header in black-box damage)
 }
