@@ -489,32 +489,32 @@ fn importer_follows_an_exporter_that_the_listing_of_its_core_has_missed() {
 
 #[test]
 fn importer_follows_an_exporter_that_the_sampled_listers_lack() {
-    run(async |cluster| {
+    run_with(ClusterConfig::new(1, 6), async |cluster| {
         let filter = PackageFilter { cores: [0].into(), builder: None };
         let mut follower =
             resume_from(cluster, &Cursor::new(cluster.schedule.network(), filter, 0));
-        assert_eq!(collect_hashes(cluster, &mut follower, 1).await, []);
-        cluster.wait_for_slot(cluster.get_slot() + 1).await;
-        let exporter = certify_state(cluster, 1, None).await;
-        let importer = certify_state(cluster, 2, Some(exporter.hash().into())).await;
-        // The first poll asks up to eight listers, and takes three pages.
-        let (report_hash, page_count) = (exporter.report.hash(), Arc::new(AtomicUsize::new(0)));
-        for host in cluster.list_hosts() {
-            let page_count = page_count.clone();
-            cluster.get_host(host).behavior.lock().rewrite =
-                Some(Box::new(move |context, message| {
-                    if context.kind == kind::LIST_GUARANTEES
-                        && let Ok(mut page) = codec::decode::<ListResponse>(&message)
-                        && page_count.fetch_add(1, Ordering::Relaxed) < 8
-                    {
-                        page.entries.retain(|each| each.report_hash != report_hash);
-                        return Some(codec::encode(&page));
-                    }
-                    Some(message)
-                }));
-        }
-        for package in [exporter, importer] {
-            assert_eq!(follower.next_package().await.unwrap().package_hash(), package.hash());
+        // The listers are random, so only some polls take all three pages without the exporter.
+        for round in 0..100 {
+            assert_eq!(collect_hashes(cluster, &mut follower, 1).await, []);
+            let exporter = certify_state(cluster, 1, None).await;
+            let importer = certify_state(cluster, 2, Some(exporter.hash().into())).await;
+            let report_hash = exporter.report.hash();
+            for host in cluster.list_hosts().take(3) {
+                cluster.get_host(host).behavior.lock().rewrite =
+                    Some(Box::new(move |context, message| {
+                        if context.kind == kind::LIST_GUARANTEES
+                            && let Ok(mut page) = codec::decode::<ListResponse>(&message)
+                        {
+                            page.entries.retain(|each| each.report_hash != report_hash);
+                            return Some(codec::encode(&page));
+                        }
+                        Some(message)
+                    }));
+            }
+            for package in [exporter, importer] {
+                let actual = follower.next_package().await.unwrap().package_hash();
+                assert_eq!(actual, package.hash(), "round {round}");
+            }
         }
     });
 }
