@@ -107,8 +107,14 @@ impl Synchronizer {
     async fn compare_listings(&self, anchors: Range<Slot>) -> Result<bool, RequestError> {
         let (copy_turn, mut rng) =
             (&tokio::sync::Mutex::default(), self.chain.create_rng("recent"));
-        let comparisons = (self.peers.sample(&mut rng))
-            .map(|peer| self.compare_listing(peer, anchors.clone(), copy_turn));
+        let comparisons = self.peers.sample(&mut rng).enumerate().map(|(index, peer)| {
+            let anchors = anchors.clone();
+            async move {
+                // Under load every listing is late, and their number would double at each interval.
+                self.load.pace_background(usize::from(index >= SYNCED_LISTER_COUNT)).await;
+                self.compare_listing(peer, anchors, copy_turn).await
+            }
+        });
         let listings = Fanout::new(comparisons, SYNCED_LISTER_COUNT)
             .widen_every(self.load.scale_duration(COPY_HEDGE_DELAY));
         let max_count = MAX_LISTER_COUNT.min(self.chain.parameters().recovery_threshold());

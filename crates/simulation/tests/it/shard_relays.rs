@@ -228,3 +228,33 @@ fn shards_of_dead_validators_are_not_relayed_again_until_they_return() {
         submit_to(&client, lead, &package.signed).await.unwrap();
     });
 }
+
+#[test]
+fn loaded_validator_asks_few_more_peers_when_listings_fail() {
+    run_with_relay(async |cluster, _, package| {
+        let (client, slot) = (cluster.create_client(), cluster.parameters().slot_duration());
+        let lead = cluster.get_guarantors(package.signed.core)[0];
+        let request_count = Arc::new(AtomicUsize::new(0));
+        for host in cluster.list_hosts() {
+            let counter = request_count.clone();
+            cluster.get_host(host).behavior.lock().rewrite =
+                Some(Box::new(move |context, message| {
+                    match (context.kind, context.is_initiator) {
+                        (kind::RELAY_SHARDS, false) => None,
+                        (kind::LIST_GUARANTEES, false) if context.peer == get_peer(lead).id => {
+                            counter.fetch_add(1, Ordering::Relaxed);
+                            Some(codec::encode(&u8::MAX))
+                        }
+                        _ => Some(message),
+                    }
+                }));
+        }
+        // Load postpones the comparison of the newest slots, so older ones must be pending.
+        cluster.wait_slots(3).await;
+        timeout(slot * 3 / 2, submit_to(&client, lead, &package.signed)).await.unwrap_err();
+        request_count.store(0, Ordering::Relaxed);
+        sleep(slot).await;
+        // Two at once, and then one in 1.5 s, instead of all eight.
+        assert!((2..=6).contains(&request_count.load(Ordering::Relaxed)), "{request_count:?}");
+    });
+}
