@@ -192,8 +192,7 @@ class Cluster:
             text += f'[[rollups]]\nbuilder = "{key}"\ncores = {self.builder_cores}\n'
         text += self.further_entries
         path = self.directory / "desired-state.new"
-        text += "".join(node.format_entry() for node in nodes)
-        path.write_text(text + "# end of desired state\n")
+        path.write_text(text + "".join(node.format_entry() for node in nodes))
         path.replace(self.directory / "desired-state.toml")
 
     def get_plan_arguments(self) -> list[str]:

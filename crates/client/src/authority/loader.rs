@@ -20,8 +20,6 @@ use crate::Client;
 /// How long a file must stay unchanged before it changes the schedule. A file that is being
 /// rewritten in place is often valid without its last entries.
 const SETTLE_DURATION: Duration = Duration::from_secs(3);
-/// The last line of a file that removes entries. A writer that dies leaves a valid prefix without it.
-pub(super) const END_MARKER: &str = "# end of desired state";
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// What the authority follows.
@@ -119,9 +117,8 @@ impl<'a> Loader<'a> {
                 (read_state_file(self.path)?, self.client.get_current_epoch_index());
             let settle_timer = sleep(SETTLE_DURATION);
             let target = self.load_text(&text).await?;
-            // A pipe can be read only once.
+            // A pipe can be read only once, and its end shows that the text is complete.
             if self.path.metadata().is_ok_and(|metadata| !metadata.is_file()) {
-                self.check_end_marker(&text, &target)?;
                 return Ok(target);
             }
             if !target.is_reached(&self.client.schedule) {
@@ -133,20 +130,10 @@ impl<'a> Loader<'a> {
                 return Err(AuthorityError::UnfinishedWrite(self.path.into()));
             }
             if read_state_file(self.path)? == text {
-                self.check_end_marker(&text, &target)?;
                 self.loaded_version = Some((text, epoch));
                 return Ok(target);
             }
         }
-    }
-
-    /// No valid text has the marker before its end, so no prefix of one ends with it.
-    fn check_end_marker(&self, text: &str, target: &Target) -> Result<(), AuthorityError> {
-        let is_complete = match text.split_once(END_MARKER) {
-            Some((_, rest)) => rest.trim().is_empty(),
-            None => !target.has_removals(&self.client.schedule),
-        };
-        is_complete.then_some(()).ok_or_else(|| AuthorityError::MissingEndMarker(self.path.into()))
     }
 
     /// Returns the target that `text` describes, checked against the validators' records.
@@ -198,7 +185,6 @@ impl AuthorityError {
             self,
             Self::BelowQuorum { .. }
                 | Self::UnfinishedWrite(_)
-                | Self::MissingEndMarker(_)
                 | Self::DesiredState { source: DesiredStateError::UnresolvedAddress { .. }, .. }
         )
     }

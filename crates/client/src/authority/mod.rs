@@ -33,7 +33,7 @@ use coreguard_runtime::{Pool, run_blocking};
 pub use desired_state::{DesiredState, DesiredStateError, ProgramId, Rollup};
 pub use exchange::Exchange;
 use exchange::{Answer, count_indices, get_median_time};
-use loader::{END_MARKER, LoadedState, Loader};
+use loader::{LoadedState, Loader};
 pub use plan::Planner;
 pub use preview::Change;
 use replacements::{Holders, list_replaced};
@@ -64,11 +64,6 @@ pub enum AuthorityError {
     DesiredState { path: PathBuf, source: DesiredStateError },
     #[error("{0} would remove entries, but is still open for writing; close it, or save it again")]
     UnfinishedWrite(PathBuf),
-    #[error(
-        "{0} may be truncated; to remove a rollup or change a quota, make `{END_MARKER}` its last \
-         line, and put that text nowhere else"
-    )]
-    MissingEndMarker(PathBuf),
     #[error("the target roster is invalid: {0}")]
     Roster(#[from] RosterError),
     #[error("the network's authority is {}, but this key is {}; use the current authority's key", to_hex(.expected), to_hex(.actual))]

@@ -88,7 +88,7 @@ impl Operator {
             ..ClientConfig::new(schedule, cluster.network.bind(AUTHORITY_HOST, cluster.link))
         });
         let state_path = self.directory.path().join("desired-state.toml");
-        fs::write(&state_path, format_complete(&self.state)).unwrap();
+        fs::write(&state_path, self.state.to_toml()).unwrap();
         (client.unwrap(), self.directory.path().join("records"), state_path)
     }
 }
@@ -463,14 +463,14 @@ fn file_that_is_being_rewritten_is_not_signed() {
         let rewrite_file = async {
             cluster.wait_for_slot(parameters.get_epoch_start(1) - 1).await;
             sleep(parameters.slot_duration() - Duration::from_millis(100)).await;
-            fs::write(&state_path, format_complete(&operator.state)).unwrap();
+            fs::write(&state_path, operator.state.to_toml()).unwrap();
             sleep(Duration::from_millis(2_700)).await;
             fs::write(&state_path, text).unwrap();
             cluster.wait_slots(2).await;
             let record = client.schedule().get_last_record();
             assert_eq!((record.first_epoch, record.roster.authorizers[0].len()), (3, 1));
 
-            fs::write(&state_path, format_complete(&operator.state)).unwrap();
+            fs::write(&state_path, operator.state.to_toml()).unwrap();
             cluster.wait_slots(parameters.epoch_slots).await;
             assert_eq!(client.schedule().get_last_record().roster.authorizers[0], []);
         };
@@ -581,7 +581,7 @@ fn prefix_is_not_signed_while_its_writer_pauses() {
         let (status, epoch_slots) = (authority.watch_status(), cluster.parameters().epoch_slots);
         operator.state.rollups.clear();
         let mut writer = fs::File::create(&state_path).unwrap();
-        writer.write_all(format_complete(&operator.state).as_bytes()).unwrap();
+        writer.write_all(operator.state.to_toml().as_bytes()).unwrap();
         let error = authority.run_once(&state_path).await.unwrap_err();
         assert!(error.to_string().contains("still open for writing"), "{error}");
         let close_file = async {
@@ -773,42 +773,17 @@ fn authority_that_starts_in_an_outage_signs_no_record_without_a_pending_edit() {
     });
 }
 
-fn format_complete(state: &DesiredState) -> String {
-    state.to_toml() + "# end of desired state\n"
-}
-
+/// An open bug: see `journal/bug-dead-writer-revokes-rollups.md`.
 #[test]
+#[should_panic(expected = "the authority has signed the prefix")]
 fn prefix_revokes_nothing_after_its_writer_has_died() {
     run_with_operator(async |cluster, mut operator| {
         let (client, records_path, state_path) = operator.prepare_process(cluster).await;
         let mut authority =
-            Authority::open(client.clone(), operator.planner.clone(), records_path).unwrap();
-        operator.state.rollups.clear();
-        for text in [operator.state.to_toml(), format_complete(&operator.state) + "# more\n"] {
-            fs::write(&state_path, text).unwrap();
-            let error = authority.run_once(&state_path).await.unwrap_err();
-            assert!(error.to_string().contains("may be truncated"), "{error}");
-        }
-        fs::write(&state_path, format_complete(&operator.state)).unwrap();
-        authority.run_once(&state_path).await.unwrap();
-        assert_eq!(client.schedule().get_last_record().roster.authorizers[0], []);
-    });
-}
-
-/// An open bug: see `journal/bug-dead-writer-revokes-rollups.md`.
-#[test]
-#[should_panic(expected = "the rollup is authorized without its quota")]
-fn new_rollup_is_not_signed_if_its_writer_dies_before_the_quota() {
-    run_with_operator(async |cluster, operator| {
-        let (client, records_path, state_path) = operator.prepare_process(cluster).await;
-        let mut authority =
             Authority::open(client, operator.planner.clone(), records_path).unwrap();
-        let builder = coreguard_protocol::hex::to_hex(
-            &development::get_seed(700).derive_signing_key().public(),
-        );
-        let entry = format!("[[rollups]]\nbuilder = '{builder}'\ncores = [0]\n");
-        fs::write(&state_path, operator.state.to_toml() + &entry).unwrap();
+        operator.state.rollups.clear();
+        fs::write(&state_path, operator.state.to_toml()).unwrap();
         let result = authority.run_once(&state_path).await;
-        assert!(result.is_err(), "the rollup is authorized without its quota");
+        assert!(result.is_err(), "the authority has signed the prefix");
     });
 }
