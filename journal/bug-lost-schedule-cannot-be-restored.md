@@ -8,7 +8,7 @@ The black-box profile `years` found it, with seed 9109 at 44d5cad. Only the auth
 
 **Rejected.** Accepting an offer once the offered roster answers, because a retired key can invent that roster. Only the operator can tell the two cases apart.
 
-**Test.** `schedule_that_every_validator_has_lost_is_restored_from_the_records_file`. It was not run without the fix, where its option does not exist.
+**Test.** `schedule_that_every_validator_has_lost_is_restored_from_the_records_file`. It fails in a build that accepts and checks `--records`, but does not give the records to the node.
 
 **Cost.** One option, and a manual step in a recovery that the authority's offer used to perform.
 

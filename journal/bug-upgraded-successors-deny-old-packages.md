@@ -6,7 +6,7 @@ An independent tester of upgrades found it, with `upgrade/upgraded_successors_de
 
 **Fix.** A takeover before `state/settled-end` has nothing to inherit, as in `bug-upgraded-successor-ready-too-early.md`. It costs nothing.
 
-**Test.** `successor_of_a_release_without_seals_assures_its_shards_after_its_upgrade`.
+**Test.** `successor_of_a_release_without_seals_assures_its_shards_after_its_upgrade`. It fails in a build whose `Inheritance::load` ignores `state/settled-end`.
 
 **An upgrade just after the takeover.** Those releases save that cursor every 32 slots, and only for settled slots, so a successor that was upgraded within that lag still refused. A margin was rejected, because it would also skip the inheritance from an upgraded predecessor whose term ends just after the upgrade. Instead, a peer that refuses CE 214 as `Unsupported` now counts as not having excluded the report. A liar could say that with a seal too, and silence still counts for nothing.
 

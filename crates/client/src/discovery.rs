@@ -107,6 +107,8 @@ impl Client {
                 .is_some_and(|missing| self.schedule.get_epoch(missing.first_epoch).is_some())
         };
         if is_incomplete() {
+            // The validators of an old record may have left. A failure leaves them to be asked.
+            let _ = self.fetch_latest_epoch().await;
             let _guard = self.schedule_fetch_lock.lock().await;
             let (fetcher, peers) = (&self.schedule_fetcher, &self.bootstrap_peers);
             let epochs = epochs.start..epochs.end.saturating_add(PREFETCH_EPOCHS);

@@ -33,6 +33,19 @@ impl Client {
         Ok(receipt.verify_with_schedule(&schedule)?)
     }
 
+    /// As [`Self::verify_receipt`], but always against every record that validators hold.
+    pub async fn verify_receipt_online(&self, receipt: Receipt) -> Result<VerifiedReceipt, Error> {
+        self.fetch_schedule().await?;
+        let confirmed = self.confirm_records(0..EpochIndex::MAX).await;
+        // A record that too few validators have sent may still be true, and disprove the receipt.
+        if let Some(missing) = confirmed.find_missing(0..self.schedule.end_epoch())
+            && receipt.clone().verify_with_schedule(&self.schedule).is_err()
+        {
+            return Err(Error::UnconfirmedRecord(missing.first_epoch));
+        }
+        Ok(receipt.verify_with_schedule(&confirmed)?)
+    }
+
     /// Returns the schedule from which the receipt of `guarantee` and `certificate` may be built.
     pub(crate) async fn confirm_signers(
         &self,

@@ -153,6 +153,8 @@ class Peers:
         """Extends `confirmed_network` to `epoch` if `network` has it, or raises an error."""
         is_known = self.network.find_record(epoch) is not None
         while is_known and not self.confirmed_network.find_record(epoch):
+            # The validators of an old record may have left.
+            await self.fetch_current_epoch()
             epochs = range(epoch, epoch + _PREFETCH_EPOCH_COUNT)
             await self._search_records(epochs, allow_unconfirmed=False)
 

@@ -77,11 +77,10 @@ impl<'a> Verifier<'a> {
         let (args, path) = (self.args, self.args.receipt.display());
         let receipt = read_receipt(&args.receipt)?;
         let result = match receipt.clone().verify_with_schedule(&self.schedule) {
-            _ if args.online => {
-                let client = self.get_client()?;
-                client.fetch_schedule().await?;
-                receipt.verify_with_schedule(&*client.confirm_records(0..u32::MAX).await)
-            }
+            _ if args.online => match self.get_client()?.verify_receipt_online(receipt).await {
+                Err(coreguard_client::Error::Receipt(error)) => Err(error),
+                result => Ok(result?),
+            },
             Err(error @ ReceiptError::UnconfirmedValidators(_)) if args.offline => {
                 print_progress(format_args!("warning: {error}"));
                 return Ok((receipt.verify_unconfirmed(&self.schedule)?, false));

@@ -47,7 +47,7 @@ fn run_with_retired_roster(
 }
 
 /// Returns a client that knows only the first record. Call it at the start of a slot.
-fn create_new_client(cluster: &Cluster) -> Client {
+pub fn create_new_client(cluster: &Cluster) -> Client {
     let schedule = Arc::new(Schedule::new(cluster.schedule.network().clone()));
     let config = ClientConfig {
         clock: Arc::new(TokioClock::new(cluster.parameters().get_slot_start(cluster.get_slot()))),

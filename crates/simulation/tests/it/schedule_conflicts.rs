@@ -368,3 +368,38 @@ fn records_are_fetched_from_peers_of_a_release_without_ranges() {
         assert!(has_true_records(cluster, 0));
     });
 }
+
+#[test]
+fn current_validators_confirm_the_record_of_validators_that_have_left() {
+    run_with(build_config(6), async |cluster| {
+        cluster.append_record(6, |_| {});
+        let successors = Vec::from_iter((0..4).map(|index| cluster.replace_validator(index, 1)));
+        cluster.append_record(100, |_| {});
+        cluster.publish_schedule().await;
+        cluster.restart(successors).await;
+        cluster.wait_for_slot(cluster.parameters().get_epoch_start(13)).await;
+        cluster.kill(0..4);
+        let client = crate::retired_rosters::create_new_client(cluster);
+        client.fetch_epoch(2).await.unwrap();
+        assert!(client.confirm_records(2..3).await.get_epoch(2).is_some());
+    });
+}
+
+#[test]
+fn online_verification_fails_if_an_unconfirmed_record_contradicts_the_receipt() {
+    run_with(build_config(6), async |cluster| {
+        create_misled_client(cluster).await;
+        let key = GuaranteeKey::Package(certify_small(cluster, 0).await.hash());
+        let client = cluster.create_client();
+        let guarantee = client.find_guarantee(key).await.unwrap();
+        let receipt = client.collect_receipt(&guarantee).await.unwrap().to_receipt();
+        client.verify_receipt_online(receipt.clone()).await.unwrap();
+        cluster.kill(1..6);
+        cluster.wipe_disk(0);
+        cluster.restart([0]).await;
+        append_signed(get_schedule(cluster, 0), 1_000, |_| {});
+        let client = crate::retired_rosters::create_new_client(cluster);
+        let result = client.verify_receipt_online(receipt).await;
+        assert!(matches!(result, Err(coreguard_client::Error::UnconfirmedRecord(2))));
+    });
+}
