@@ -258,16 +258,26 @@ impl Follower {
         let first_slot =
             self.listed_end.max(client.parameters().get_oldest_retained_anchor(proven_slot));
         let mut end_slot = client.parameters().get_settled_anchor_end(proven_slot);
+        let mut checked_end = Slot::MAX;
         for start in (first_slot..=slot).step_by(MIN_SLOTS_PER_POLL as usize) {
             if self.cursor.finished.len() + self.candidates.len() >= MAX_UNCONFIRMED_FINISHED_COUNT
             {
                 end_slot = end_slot.min(start);
                 break;
             }
-            self.list_candidates(start..start.saturating_add(MIN_SLOTS_PER_POLL), usize::MAX)
-                .await?;
+            let end = start.saturating_add(MIN_SLOTS_PER_POLL);
+            let prefix_end = self.list_synced_prefix(start..end).await?;
+            if prefix_end == first_slot {
+                return Ok(());
+            }
+            if prefix_end < end {
+                // A later candidate may import from a package of the unlisted slots.
+                (end_slot, checked_end) = (end_slot.min(prefix_end), prefix_end);
+                break;
+            }
         }
-        let uncertified = BTreeSet::from_iter(self.check_candidates(PollMode::Complete).await?);
+        let uncertified =
+            BTreeSet::from_iter(self.check_candidates(PollMode::Complete, checked_end).await?);
         let elapsed_slots = client.get_current_slot().saturating_sub(slot);
         let reliable_slot =
             get_expired_end(client.parameters(), proven_slot.saturating_add(elapsed_slots));
@@ -284,6 +294,22 @@ impl Follower {
         let waiting_slot = waiting.map_or(Slot::MAX, |(position, _)| position.anchor_slot);
         self.scanned_end = self.scanned_end.max(end_slot.min(waiting_slot));
         Ok(())
+    }
+
+    /// Lists the longest prefix of `anchor_slots` for which two thirds are synced, by binary search, and
+    /// returns its end. One unsynced slot makes a validator's page of the whole range unsynced.
+    async fn list_synced_prefix(&mut self, anchor_slots: Range<Slot>) -> Result<Slot, Error> {
+        let (Range { mut start, end: mut max_end }, mut end) =
+            (anchor_slots.clone(), anchor_slots.end);
+        while start < max_end {
+            match self.list_candidates(start..end, usize::MAX).await {
+                Ok(_) => start = end,
+                Err(Error::TooFewListings { .. }) => max_end = end - 1,
+                Err(error) => return Err(error),
+            }
+            end = start + (max_end - start).div_ceil(2);
+        }
+        Ok(start)
     }
 
     async fn run_sampled_poll(&mut self) -> Result<(), Error> {
@@ -307,7 +333,7 @@ impl Follower {
             self.last_importer_slot = self.list_candidates(anchor_slots, usize::MAX).await?;
         }
         if Instant::now() < self.scatter_deadline {
-            self.check_candidates(PollMode::Repeated).await?;
+            self.check_candidates(PollMode::Repeated, Slot::MAX).await?;
         }
         Ok(())
     }
@@ -396,7 +422,7 @@ impl Follower {
         self.add_candidates(client.copy_sealed(&tally, attested.clone()).await?);
         self.drop_excluded(slot).await?;
         let mut uncertified = self.restore_undecided(oldest_retained).await;
-        uncertified.extend(self.check_candidates(PollMode::Complete).await?);
+        uncertified.extend(self.check_candidates(PollMode::Complete, Slot::MAX).await?);
         // Validators deny what has expired during this poll, so the earlier results stand for that.
         let end_slot = slot.saturating_add(client.get_current_slot().saturating_sub(local_slot));
         let reliable_start = ListPosition::from_slot(get_expired_end(parameters, end_slot));
@@ -527,8 +553,14 @@ impl Follower {
 
     /// Moves the candidates that a quorum holds to `certified`. Repair may certify the others at any
     /// time during retention. Returns the positions of those that are proven to have no certificate yet.
-    async fn check_candidates(&mut self, mode: PollMode) -> Result<Vec<ListPosition>, Error> {
-        let guarantees = Vec::from_iter(self.candidates.values().cloned());
+    /// It skips the candidates that are anchored in `end_slot` or later.
+    async fn check_candidates(
+        &mut self,
+        mode: PollMode,
+        end_slot: Slot,
+    ) -> Result<Vec<ListPosition>, Error> {
+        let candidates = self.candidates.range(..ListPosition::from_slot(end_slot));
+        let guarantees = Vec::from_iter(candidates.map(|(_, guarantee)| guarantee.clone()));
         let results = self.client.poll_certified(&guarantees, mode).boxed().await?;
         let (mut selected, mut uncertified) = (Vec::new(), Vec::new());
         for (guarantee, is_certified) in guarantees.into_iter().zip(results) {

@@ -4,10 +4,11 @@
 
 use std::{slice::from_ref, sync::Arc, time::Duration};
 
+use coreguard_client::{Cursor, PackageFilter};
 use coreguard_coding::EncodedPackage;
 use coreguard_network::simulation::Link;
 use coreguard_protocol::{
-    Slot, codec,
+    ChainView, Slot, codec,
     messages::{GuaranteeKey, GuaranteeLookup, Seal, kind},
 };
 use coreguard_simulation::{
@@ -17,6 +18,7 @@ use coreguard_simulation::{
 use coreguard_store::{Fault, FaultKind, FileSystem};
 
 use crate::{
+    follow::collect_hashes,
     successors::{declare_predecessor_lost, expect_expiry, is_assured_by},
     support::*,
 };
@@ -452,5 +454,20 @@ fn successor_does_not_deny_a_package_of_a_slot_that_it_has_not_closed() {
             (cluster.create_client(), codec::encode(&GuaranteeKey::Package(package.hash())));
         let reply = exchange(client.endpoint(), successor, kind::FIND_GUARANTEES, &[&key]).await;
         assert_eq!(reply, Ok(vec![codec::encode(&GuaranteeLookup::NotSynced)]));
+    });
+}
+
+#[test]
+fn follower_returns_closed_history_while_a_successor_cannot_close_later_slots() {
+    run_with(create_config(), async |cluster| {
+        let package = certify_small(cluster, 0).await;
+        let successor = replace_validators(cluster, &[0]).await[0];
+        cluster.restart([successor]).await;
+        cluster.wait_for_slot(EPOCH_SLOTS + 3).await;
+        cluster.kill([0, 4, 5]);
+        let filter = PackageFilter { cores: [0].into(), builder: None };
+        let cursor = Cursor::new(cluster.schedule.network(), filter, 0);
+        let mut follower = cluster.create_client().follow(cursor).unwrap();
+        assert_eq!(collect_hashes(cluster, &mut follower, 60).await, [package.hash()]);
     });
 }
