@@ -316,7 +316,8 @@ impl Synchronizer {
         Ok(end)
     }
 
-    /// Restores each unconfirmed report, or finds that an honest validator has excluded it too.
+    /// Restores each unconfirmed report, or finds that an honest validator has excluded it too, or that
+    /// it has too few shard holders for a certificate.
     async fn confirm_inherited(&self) -> Result<(), RequestError> {
         let (parameters, seals) = (self.chain.parameters(), &self.custody.seals);
         let mut remaining = seals.inheritance.lock().unconfirmed.clone();
@@ -325,12 +326,19 @@ impl Synchronizer {
             self.run_round(anchors.clone()).await?;
             let (_, tally) = self.read_seals(anchors, usize::MAX, usize::MAX, |_, _| false).await?;
             let later = remaining.split_off(&ListPosition::from_slot(tally.anchor_slots().end));
+            let mut undecided = Vec::new();
             for position in std::mem::replace(&mut remaining, later) {
                 let votes = tally.count_votes(position.anchor_slot);
                 let votes = votes.listed.get(&position.report_hash).unwrap_or(&votes.unlisted);
                 if votes.has_honest_exclusion(parameters) || !seals.is_withdrawn(position) {
                     seals.inheritance.lock().unconfirmed.remove(&position);
+                } else {
+                    undecided.push(position);
                 }
+            }
+            // Peers withdraw such a report only if a client asks for its outcome.
+            for position in self.select_with_too_few_holders(&undecided).await {
+                seals.inheritance.lock().unconfirmed.remove(&position);
             }
         }
         self.refresh_inventory().await

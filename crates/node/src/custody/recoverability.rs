@@ -39,6 +39,9 @@ pub enum Verdict {
     NeedsFormerHolders,
     /// Fewer than R validators can hold a shard, and no former holder has this one.
     TooFewHolders,
+    /// Fewer than R validators can hold a shard, but another key of this index may have this one. That
+    /// key may lie, so the shard counts as unrecoverable, and only handover still asks for it.
+    HandoverOnly,
     /// The shards are not one encoding, so the others do not determine this one.
     InvalidEncoding,
     /// This validator has withdrawn the report, and takes no shard of it.
@@ -50,7 +53,7 @@ impl Verdict {
     fn get_validity_slots(self) -> Option<Slot> {
         match self {
             Self::Undecided => Some(4),
-            Self::NeedsFormerHolders | Self::TooFewHolders => Some(32),
+            Self::NeedsFormerHolders | Self::TooFewHolders | Self::HandoverOnly => Some(32),
             Self::Recoverable | Self::InvalidEncoding | Self::Withdrawn => None,
         }
     }
@@ -61,7 +64,7 @@ impl Verdict {
 
     /// Returns whether the shard stays unrecoverable even if every former holder returns.
     pub fn is_proven_unrecoverable(self) -> bool {
-        self == Self::InvalidEncoding || self.rules_out_handover()
+        matches!(self, Self::InvalidEncoding | Self::HandoverOnly) || self.rules_out_handover()
     }
 
     /// Returns whether no predecessor is asked for the shard. One that cannot be reconstructed can
@@ -198,31 +201,57 @@ impl Synchronizer {
         slot: Slot,
     ) -> BTreeMap<ValIndex, Vec<Presence>> {
         let parameters = self.chain.parameters();
-        let polls = (0..parameters.validator_count)
-            .map(|index| async move { (index, self.poll_index(index, positions, slot).await) });
-        let presences: BTreeMap<_, _> =
-            stream::iter(polls).buffer_unordered(CONCURRENT_QUERY_COUNT).collect().await;
+        let presences = self.poll_indices(positions, slot).await;
         let mut verdicts = self.inventory.verdicts.lock();
         for (column, &position) in positions.iter().enumerate() {
-            let reaches_threshold = |least: Presence| {
-                let count = presences.values().filter(|row| row[column] >= least).count();
-                count >= parameters.recovery_threshold()
-            };
+            let reaches_threshold =
+                |least| count_indices(&presences, column, least) >= parameters.recovery_threshold();
             let is_sufficient =
                 |least| reaches_threshold(least) || presences[&own_index][column] >= least;
             let may_gain_holders = position.anchor_slot >= self.get_settled_limit(slot);
-            let verdict = if is_sufficient(Presence::Yes) {
-                Verdict::Recoverable
-            } else if is_sufficient(Presence::Unknown) || may_gain_holders {
-                Verdict::Undecided
-            } else if reaches_threshold(Presence::FormerHolderUnreachable) {
-                Verdict::NeedsFormerHolders
-            } else {
-                Verdict::TooFewHolders
-            };
+            let verdict =
+                if !may_gain_holders && !reaches_threshold(Presence::FormerHolderUnreachable) {
+                    match is_sufficient(Presence::Unknown) {
+                        true => Verdict::HandoverOnly,
+                        false => Verdict::TooFewHolders,
+                    }
+                } else if is_sufficient(Presence::Yes) {
+                    Verdict::Recoverable
+                } else if is_sufficient(Presence::Unknown) || may_gain_holders {
+                    Verdict::Undecided
+                } else {
+                    Verdict::NeedsFormerHolders
+                };
             verdicts.update(position, verdict, parameters.slot_duration());
         }
         presences
+    }
+
+    /// Keeps the `positions` of which fewer than R indices can hold a shard. Those have no certificate,
+    /// since at least R of its assurers are honest.
+    pub(super) async fn select_with_too_few_holders(
+        &self,
+        positions: &[ListPosition],
+    ) -> Vec<ListPosition> {
+        let (threshold, mut selected) = (self.chain.parameters().recovery_threshold(), Vec::new());
+        for page in positions.chunks(MAX_REQUESTED_POSITIONS) {
+            let presences = self.poll_indices(page, self.chain.get_current_slot()).await;
+            for (column, &position) in page.iter().enumerate() {
+                let count = count_indices(&presences, column, Presence::FormerHolderUnreachable);
+                selected.extend((count < threshold).then_some(position));
+            }
+        }
+        selected
+    }
+
+    async fn poll_indices(
+        &self,
+        positions: &[ListPosition],
+        slot: Slot,
+    ) -> BTreeMap<ValIndex, Vec<Presence>> {
+        let polls = (0..self.chain.parameters().validator_count)
+            .map(|index| async move { (index, self.poll_index(index, positions, slot).await) });
+        stream::iter(polls).buffer_unordered(CONCURRENT_QUERY_COUNT).collect().await
     }
 
     async fn poll_index(
@@ -269,6 +298,14 @@ impl Synchronizer {
         self.load.pace_background(1).await;
         self.peers.call::<CheckShards>(peer, &positions.to_vec()).await
     }
+}
+
+fn count_indices(
+    presences: &BTreeMap<ValIndex, Vec<Presence>>,
+    column: usize,
+    least: Presence,
+) -> usize {
+    presences.values().filter(|row| row[column] >= least).count()
 }
 
 fn to_positions(anchors: Range<Slot>) -> Range<ListPosition> {

@@ -10,7 +10,7 @@ use std::{
 use coreguard_network::get_transfer_time;
 use coreguard_protocol::{
     EpochIndex, Slot, ValIndex, codec,
-    messages::{CustodyStatus, SealRequest, SealScope, kind},
+    messages::{CustodyStatus, Seal, SealRequest, SealScope, kind},
 };
 use coreguard_simulation::{
     Cluster, ClusterConfig, FaultyPeer, HostIndex, RepeatedKey, Route, TestPackage,
@@ -345,4 +345,47 @@ fn successor_is_not_complete_while_its_unreachable_predecessor_may_be_the_last_r
         cluster.wait_slots(2).await;
         assert!(get_custody(cluster, successor).is_complete_before(anchor_end));
     });
+}
+
+/// Replaces host 2 after a guarantee without shards was distributed. From the takeover on, that host
+/// replies to `false_kind` that it has excluded every report, or that it holds every shard.
+fn check_completion_beside_lying_predecessor(false_kind: u8) {
+    run_until_replacement(4, async |cluster| {
+        let packages = certify_series(cluster, 1).await;
+        let (pair, slot) = (cluster.get_pair(0), cluster.get_slot());
+        let forgery = cluster.forge(&packages[0], RepeatedKey::SegmentsRoot, pair, slot);
+        let forgeries = [forgery.withhold_shards()];
+        FaultyPeer::start(cluster, 0).distribute(Route::Announcement, &forgeries).await;
+        let successor = add_successor(cluster, 2, 100).await;
+        cluster.restart((0..6).chain([successor])).await;
+        cluster.wait_for_slot(cluster.parameters().get_epoch_start(4) - 1).await;
+        cluster.get_host(2).behavior.lock().rewrite = Some(Box::new(move |context, message| {
+            Some(match context.kind {
+                kind if context.is_initiator || kind != false_kind => message,
+                kind::GET_SEAL => {
+                    let digests = Some([].into());
+                    codec::encode(&Seal { digests, ..codec::decode(&message).unwrap() })
+                }
+                _ => {
+                    let claims: Vec<bool> = codec::decode(&message).unwrap();
+                    codec::encode(&vec![true; claims.len()])
+                }
+            })
+        }));
+        cluster.wait_slots(50).await;
+        wait_for_shards(cluster, successor, &packages, 1).await;
+        let custody = get_custody(cluster, successor);
+        assert!(!custody.is_incomplete() && custody.is_complete_before(slot + 1), "{custody:?}");
+        assert_eq!(custody.unrecoverable_shard_count, 1);
+    });
+}
+
+#[test]
+fn false_exclusion_of_a_report_without_shards_does_not_keep_a_successor_incomplete() {
+    check_completion_beside_lying_predecessor(kind::GET_SEAL);
+}
+
+#[test]
+fn false_claim_to_the_only_shard_of_a_report_does_not_keep_a_successor_incomplete() {
+    check_completion_beside_lying_predecessor(kind::CHECK_SHARDS);
 }
