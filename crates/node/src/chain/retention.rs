@@ -44,8 +44,6 @@ pub struct RetentionClock {
     marks: Vec<Mark>,
     /// Whether the directory has records but no running time, and peers have not been asked yet.
     may_be_upgraded: bool,
-    /// Whether the saved floor shows that this release ran last, so that a running time may be lost.
-    pub(super) may_have_lost_time: bool,
 }
 
 impl RetentionClock {
@@ -57,15 +55,14 @@ impl RetentionClock {
             .inspect_err(|error| tracing::warn!(%error, "ignoring the stored running time"));
         // After a rollback, the stored value lacks the time that the earlier release has run.
         let saved = if saved_floor.is_of_earlier_release { Ok(None) } else { saved };
-        let may_be_upgraded = has_records && matches!(saved, Ok(None));
+        // Release 0.1.0 saved no floor. After a run of this release, a missing value may be lost.
+        let has_earlier_floor = saved_floor.is_of_earlier_release || saved_floor.floor.is_zero();
+        let may_be_upgraded = has_records && has_earlier_floor && matches!(saved, Ok(None));
         saved.ok().flatten().and_then(|bytes| Self::decode(&bytes)).unwrap_or_else(|| {
             let running_time = Duration::ZERO;
             let times = BTreeSet::from([Duration::ZERO, saved_floor.floor]).into_iter();
             let marks = times.map(|confirmed_time| Mark { running_time, confirmed_time }).collect();
-            // Release 0.1.0 saved no floor.
-            let may_have_lost_time =
-                !saved_floor.is_of_earlier_release && !saved_floor.floor.is_zero();
-            Self { running_time, marks, may_be_upgraded, may_have_lost_time }
+            Self { running_time, marks, may_be_upgraded }
         })
     }
 
@@ -78,7 +75,7 @@ impl RetentionClock {
         Some(Self {
             running_time: Duration::from_millis(running_ms),
             marks: marks.collect(),
-            ..Self::default()
+            may_be_upgraded: false,
         })
     }
 

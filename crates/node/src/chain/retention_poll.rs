@@ -99,15 +99,9 @@ impl Peers {
         let is_agreeing =
             |time: &&Option<Duration>| time.is_none_or(|time| time + max_lag >= upgraded_time);
         let agreeing_count = times.iter().filter(is_agreeing).count() + 1;
-        // Two thirds may have lost their times, and any other validator may know of a jump. A disk that
-        // shows an upgrade waits for no more, or one faulty validator could delay everyone's deletion.
-        let min_agreeing_count = match clock.may_have_lost_time {
-            true => parameters.validator_count.into(),
-            false => parameters.two_thirds(),
-        };
         match times.iter().nth_back(required_count - 1) {
             Some(&Some(time)) => clock.advance_time(time.min(confirmed_time)),
-            _ if agreeing_count >= min_agreeing_count => clock.confirm_upgrade(),
+            _ if agreeing_count >= parameters.two_thirds() => clock.confirm_upgrade(),
             _ => {}
         }
     }

@@ -299,18 +299,27 @@ fn status_names_a_predecessor_whose_handover_a_jump_has_interrupted() {
     });
 }
 
+/// Release 0.2.0 writes the floor without tail copies.
+fn write_floor_as_earlier_release(cluster: &Cluster, host: u16) {
+    let files = cluster.open_store(host).files().clone();
+    let floor = files.read_state("time-floor").ok().flatten().expect("the host has saved a floor");
+    files.write_state("time-floor", &floor).expect("the disk has no fault");
+}
+
 #[test]
 fn upgrade_of_all_validators_at_once_does_not_delay_deletion() {
     run_with(build_long_config(10_000), async |cluster| {
         let packages = [certify_small(cluster, 0).await];
         cluster.wait_slots(LONG_RETENTION_SLOTS).await;
         cluster.kill(cluster.list_hosts());
-        for host in &cluster.hosts {
-            host.disk.remove(Path::new(RUNNING_TIME_PATH)).unwrap();
+        cluster.wait_slots(1).await;
+        for host in cluster.list_hosts() {
+            write_floor_as_earlier_release(cluster, host);
+            cluster.get_host(host).disk.remove(Path::new(RUNNING_TIME_PATH)).unwrap();
         }
         cluster.restart(cluster.list_hosts()).await;
         assert!(cluster.has_shards(0, &packages));
-        cluster.wait_slots(30).await;
+        cluster.wait_slots(29).await;
         assert!((0..6).all(|host| !cluster.has_shards(host, &packages)));
     });
 }
@@ -384,13 +393,11 @@ fn upgrade_after_a_rollback_does_not_delay_deletion() {
         cluster.wait_slots(LONG_RETENTION_SLOTS - 10).await;
         cluster.kill(cluster.list_hosts());
         cluster.wait_slots(1).await;
-        // Release 0.2.0 leaves the running time as it is, and writes the floor without tail copies.
+        // Release 0.2.0 leaves the running time as it is.
         for (host, running_time) in cluster.list_hosts().zip(running_times) {
+            write_floor_as_earlier_release(cluster, host);
             let files = cluster.open_store(host).files().clone();
             files.write_state("running-time", &running_time.unwrap().unwrap()).unwrap();
-            files
-                .write_state("time-floor", &files.read_state("time-floor").unwrap().unwrap())
-                .unwrap();
         }
         cluster.restart(cluster.list_hosts()).await;
         assert!(cluster.has_shards(0, &packages));
@@ -459,14 +466,14 @@ fn refills_of_two_thirds_after_a_jump_do_not_delay_deletion() {
 #[test]
 fn two_thirds_without_a_running_time_do_not_outvote_a_jump() {
     // In the second case, the two validators whose times show the jump are down.
-    for killed_count in [4, 6] {
+    for (killed_count, lost_count) in [(4, 4), (6, 4), (6, 6)] {
         run_with(build_long_config(10_000), async |cluster| {
             let packages = certify_and_jump(cluster, JUMP_SLOTS).await;
             cluster.kill(0..killed_count);
-            for host in &cluster.hosts[..4] {
+            for host in &cluster.hosts[..lost_count.into()] {
                 host.disk.remove(Path::new(RUNNING_TIME_PATH)).unwrap();
             }
-            cluster.restart(0..4).await;
+            cluster.restart(0..lost_count).await;
             let is_lost =
                 |cluster: &Cluster| (0..4).any(|host| !cluster.has_shards(host, &packages));
             assert!(!cluster.wait_until(30, is_lost).await, "{killed_count} hosts were killed");
@@ -476,19 +483,30 @@ fn two_thirds_without_a_running_time_do_not_outvote_a_jump() {
 
 #[test]
 fn one_new_shard_does_not_release_a_predecessor_without_its_volume() {
+    check_predecessor_without_its_volume(&[]);
+}
+
+#[test]
+fn refilling_peers_do_not_release_a_predecessor_without_its_volume() {
+    check_predecessor_without_its_volume(&[4, 5]);
+}
+
+fn check_predecessor_without_its_volume(refilling_hosts: &[u16]) {
     run_with(ClusterConfig { epoch_count: 4, ..ClusterConfig::new(1, 6) }, async |cluster| {
         let packages = [certify_small(cluster, 0).await];
         let successor = cluster.replace_validator(2, 100);
         cluster.publish_schedule().await;
         cluster.wait_for_slot(cluster.parameters().get_epoch_start(2)).await;
-        cluster.wipe_disk(2);
-        for host in [2, successor] {
+        let wiped_hosts = [&[2], refilling_hosts].concat();
+        wiped_hosts.iter().for_each(|&host| cluster.wipe_disk(host));
+        let started_hosts = [wiped_hosts, vec![successor]].concat();
+        for &host in &started_hosts {
             cluster.get_host(host).behavior.lock().rewrite = Some(Box::new(|context, message| {
                 let is_shard_request = context.kind < 200 || context.kind == kind::COPY_SHARDS;
                 (!is_shard_request || !context.is_initiator).then_some(message)
             }));
         }
-        cluster.restart([2, successor]).await;
+        cluster.restart(started_hosts).await;
         cluster.wait_slots(4).await;
         let core = u16::from(cluster.get_guarantors(0).contains(&2));
         let later = [certify_small(cluster, core).await];
