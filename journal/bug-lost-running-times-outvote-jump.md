@@ -4,10 +4,12 @@ An independent tester of the last fixes found it with `revisions/lost_running_ti
 
 **Cause.** `adopt_retention_time` counts replies without a time as agreement with an upgrade. Two thirds of them override stated times that show the jump.
 
-**Fix.** The format of `state/time-floor` shows which release ran last. If it was this one, an upgrade needs the agreement of all validators, since a silent one may know of a jump too. After an earlier release two thirds still suffice, or one faulty validator could delay all deletion by a retention period.
+**Fix.** The format of `state/time-floor` shows which release ran last. If it was this one, a missing running time counts as a damaged one does, and never as an upgrade.
 
-**Test.** `two_thirds_without_a_running_time_do_not_outvote_a_jump`.
+**Failed attempt.** Requiring the agreement of all validators still lost the shards if all had lost the file, which an independent tester of the store's fixes showed with `records/all_running_times_lost`.
 
-**Cost.** If two thirds restart a second time before an upgrade is confirmed, deletion waits for all validators, or for one retention period.
+**Test.** `two_thirds_without_a_running_time_do_not_outvote_a_jump`. `upgrade_of_all_validators_at_once_does_not_delay_deletion` had kept this release's floor, which is the lost case. It now writes the floor as 0.2.0 does.
+
+**Cost.** If all validators are upgraded at once, and over a third restart again in the four slots before that is confirmed, deletion can be late by one retention period.
 
 **Limit.** Two thirds that lose `state/time-floor` as well look like release 0.1.0, which saved neither file.

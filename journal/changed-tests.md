@@ -98,3 +98,15 @@ The reviewer wrote none of the changes, and read them without running them. The 
 | Python's `test_follow.py` and RPC's `clocks.rs` | Tests that are newer than 41190ab were revised: a real deletion instead of a mock, two slow lookups instead of one, and guarantors compared by index. | No earlier check is lost. |
 
 `count_idle_tasks` and the three tests after it were then tightened as the reviewer asked. The old forms of `expiry` and `years` are not kept yet. Both conflict with a fix: reads succeed until deletion because no clock proves an expiry, and a validator no longer takes a schedule from a sender that it cannot verify.
+
+## Third review
+
+Three testers, who wrote none of the changes, read those after 95cd0dd. Changes that are not listed were judged as strict or stricter.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `expired_dependency_is_verified_only_by_the_roots_of_two_thirds` | It lost its empty reply. | Weaker, and it hid `parents/refill_validates_false_mapping`. It is restored. |
+| A burst in `report_budget.rs` | It expected three packages. | Weaker. A recent anchor needs four again, and the case of old anchors is an expected failure. |
+| Black-box `years` | Its old form is the expected failure `procedures/lost_schedule_needs_operator`. | Weaker, since that form stops before its wipes. |
+| `confirmed_record_is_kept_against_keys_that_leak_later` | It retires the authority key first. | Weaker. The current authority and two thirds of the validators can now change a record, which `schedule/confirmed_record_never_replaced` requires. |
+| `builders/live_order_counts_later_exporter` | It accepts one more order. | That order is valid, and the script still fails on the old code. |
