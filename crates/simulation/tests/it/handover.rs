@@ -347,8 +347,24 @@ fn successor_is_not_complete_while_its_unreachable_predecessor_may_be_the_last_r
     });
 }
 
-/// Replaces host 2 after a guarantee without shards was distributed. From the takeover on, that host
-/// replies to `false_kind` that it has excluded every report, or that it holds every shard.
+/// Makes `host` reply to `false_kind` that it has excluded every report, or that it holds every shard.
+fn falsify_replies(cluster: &Cluster, host: HostIndex, false_kind: u8) {
+    cluster.get_host(host).behavior.lock().rewrite = Some(Box::new(move |context, message| {
+        Some(match context.kind {
+            kind if context.is_initiator || kind != false_kind => message,
+            kind::GET_SEAL => {
+                let digests = Some([].into());
+                codec::encode(&Seal { digests, ..codec::decode(&message).unwrap() })
+            }
+            _ => {
+                let claims: Vec<bool> = codec::decode(&message).unwrap();
+                codec::encode(&vec![true; claims.len()])
+            }
+        })
+    }));
+}
+
+/// Distributes a guarantee without shards, and replaces host 2, which lies from the takeover on.
 fn check_completion_beside_lying_predecessor(false_kind: u8) {
     run_until_replacement(4, async |cluster| {
         let packages = certify_series(cluster, 1).await;
@@ -359,19 +375,7 @@ fn check_completion_beside_lying_predecessor(false_kind: u8) {
         let successor = add_successor(cluster, 2, 100).await;
         cluster.restart((0..6).chain([successor])).await;
         cluster.wait_for_slot(cluster.parameters().get_epoch_start(4) - 1).await;
-        cluster.get_host(2).behavior.lock().rewrite = Some(Box::new(move |context, message| {
-            Some(match context.kind {
-                kind if context.is_initiator || kind != false_kind => message,
-                kind::GET_SEAL => {
-                    let digests = Some([].into());
-                    codec::encode(&Seal { digests, ..codec::decode(&message).unwrap() })
-                }
-                _ => {
-                    let claims: Vec<bool> = codec::decode(&message).unwrap();
-                    codec::encode(&vec![true; claims.len()])
-                }
-            })
-        }));
+        falsify_replies(cluster, 2, false_kind);
         cluster.wait_slots(50).await;
         wait_for_shards(cluster, successor, &packages, 1).await;
         let custody = get_custody(cluster, successor);
@@ -388,4 +392,28 @@ fn false_exclusion_of_a_report_without_shards_does_not_keep_a_successor_incomple
 #[test]
 fn false_claim_to_the_only_shard_of_a_report_does_not_keep_a_successor_incomplete() {
     check_completion_beside_lying_predecessor(kind::CHECK_SHARDS);
+}
+
+#[test]
+#[should_panic(expected = "false claims keep the validator incomplete")]
+fn validator_becomes_complete_although_liars_claim_shards_of_an_uncertified_report() {
+    run(async |cluster| {
+        let package = certify_small(cluster, 0).await;
+        let (pair, others) = (cluster.get_pair(0), list_non_guarantors(cluster, 0));
+        let forgery = cluster.forge(&package, RepeatedKey::SegmentsRoot, pair, cluster.get_slot());
+        let peer = FaultyPeer::start(cluster, pair[0]);
+        for &host in &others[..cluster.parameters().recovery_threshold() - pair.len()] {
+            peer.push_shard(host, &forgery).await.unwrap();
+        }
+        peer.distribute(Route::Announcement, &[forgery.withhold_shards()]).await;
+        drop(peer);
+        pair.into_iter().for_each(|host| falsify_replies(cluster, host, kind::CHECK_SHARDS));
+        cluster.restart(pair).await;
+        cluster.wait_slots(80).await;
+        let custody = get_custody(cluster, *others.last().unwrap());
+        assert!(
+            !custody.is_incomplete(),
+            "false claims keep the validator incomplete: {custody:?}"
+        );
+    });
 }
