@@ -137,7 +137,7 @@ class Builders:
             work.attempts.append(call)
             if call.is_success:
                 work.receipt = receipt_path.read_bytes().hex()
-            for path in receipt_path.parent.glob(f"{receipt_path.name}.*mismatch"):
+            for path in journal_path.parent.glob(f"{journal_path.name}.*mismatch"):
                 work.false_receipt = path.read_bytes().hex()
             if call.is_success or work.false_receipt or REJECTED_TEXT in call.log:
                 break
