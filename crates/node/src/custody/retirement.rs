@@ -9,7 +9,7 @@ use std::{collections::BTreeSet, ops::Range, sync::Arc, time::Duration};
 
 use coreguard_network::TrafficClass;
 use coreguard_protocol::{
-    ChainView, Parameters, PeerDetails, Reason, Slot, ValIndex, Validator, list_tenures,
+    ChainView, Parameters, Reason, Slot, ValIndex, Validator, list_tenures,
     messages::{
         HandoverReply, HandoverStatement, ListPosition, MAX_REQUESTED_POSITIONS, SealScope,
     },
@@ -191,7 +191,7 @@ impl Retirement {
 
     /// Returns whether the disk lacks a shard of this validator's tenure that it may have assured on
     /// another volume. An intact disk lacks those of uncertified reports too, so a report does not count
-    /// if more than a third deny holding their shards.
+    /// if two thirds deny holding their shards. Fewer denials may come from disks that are refilling.
     async fn may_lack_assured_shard(&self, successor: &Successor) -> Result<bool, RequestError> {
         let (store, chain) = (self.catalog.store.clone(), self.chain.clone());
         let Successor { index, tenure_end, .. } = *successor;
@@ -210,28 +210,23 @@ impl Retirement {
             self.chain.parameters().get_epoch_index(self.chain.get_current_slot()),
         );
         let peers = Vec::from_iter(epoch.roster().validators.iter().map(Validator::to_peer));
-        let requests = peers.into_iter().map(|peer| async move {
-            // A validator that is still fetching shards also denies those of certified reports.
-            self.check_caught_up(&peer, tenure_end).await.ok()?;
-            self.peers.call::<CheckShards>(&peer, positions).await.ok()
-        });
+        let requests = peers
+            .into_iter()
+            .map(|peer| async move { self.peers.call::<CheckShards>(&peer, positions).await.ok() });
         let replies =
             Fanout::new(requests, CONCURRENT_QUERY_COUNT).collect_answers(usize::MAX).await;
         Ok((0..positions.len()).any(|column| {
             let denials = replies.iter().filter(|is_held| is_held.get(column) == Some(&false));
-            denials.count() < self.chain.parameters().confirmation_threshold()
+            denials.count() < self.chain.parameters().two_thirds()
         }))
     }
 
-    /// Fails while `peer` may still obtain a shard of this validator's tenure, which could be on a
+    /// Fails while `successor` may still obtain a shard of this validator's tenure, which could be on a
     /// volume that is not mounted here.
-    async fn check_caught_up(
-        &self,
-        peer: &PeerDetails,
-        tenure_end: Slot,
-    ) -> Result<(), RequestError> {
-        let status = self.peers.call::<GetCustodyStatus>(peer, &()).await?;
-        let is_caught_up = status.is_complete_before(tenure_end)
+    async fn check_caught_up(&self, successor: &Successor) -> Result<(), RequestError> {
+        let peer = successor.holder.to_peer();
+        let status = self.peers.call::<GetCustodyStatus>(&peer, &()).await?;
+        let is_caught_up = status.is_complete_before(successor.tenure_end)
             || status.unsynced_slot_count == 0 && status.missing_shard_count == 0;
         is_caught_up.then_some(()).ok_or(Reason::NotSynced.into())
     }
@@ -267,8 +262,7 @@ impl Retirement {
             *self.last_round_time.lock() = first_signature_time;
         }
         for successor in &successors {
-            if let Err(error) =
-                self.check_caught_up(&successor.holder.to_peer(), successor.tenure_end).await
+            if let Err(error) = self.check_caught_up(successor).await
                 && (!self.has_tenure_data(successor).await?
                     || self.may_lack_assured_shard(successor).await?)
             {
