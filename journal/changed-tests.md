@@ -101,7 +101,7 @@ The reviewer wrote none of the changes, and read them without running them. The 
 
 ## Third review
 
-Three testers, who wrote none of the changes, read those after 95cd0dd. Changes that are not listed were judged as strict or stricter.
+Four testers, who wrote none of the changes, read those after 95cd0dd. Changes that are not listed were judged as strict or stricter.
 
 | Test | Change | Verdict |
 |---|---|---|
@@ -110,3 +110,6 @@ Three testers, who wrote none of the changes, read those after 95cd0dd. Changes 
 | Black-box `years` | Its old form is the expected failure `procedures/lost_schedule_needs_operator`. | Weaker, since that form stops before its wipes. |
 | `confirmed_record_is_kept_against_keys_that_leak_later` | It retires the authority key first. | Weaker. The current authority and two thirds of the validators can now change a record, which `schedule/confirmed_record_never_replaced` requires. |
 | `builders/live_order_counts_later_exporter` | It accepts one more order. | That order is valid, and the script still fails on the old code. |
+| `expired_parents_are_verified_after_refills_of_over_a_third` | It became an expected failure. | Weaker. A verdict from fewer holders could validate a false mapping. |
+| `upgrade_of_all_validators_at_once_does_not_delay_deletion` | It writes the floor as 0.2.0 does. | As strict for an upgrade. Its old case is the expected failure `verdicts/lost_running_times_delay_deletion`. |
+| Black-box `faults.py` | It restores `identity` if no section has a copy. | Weaker, since the refusal to start is not asserted. |

@@ -191,7 +191,8 @@ impl Retirement {
 
     /// Returns whether the disk lacks a shard of this validator's tenure that it may have assured on
     /// another volume. An intact disk lacks those of uncertified reports too, so a report does not count
-    /// if two thirds deny holding their shards. Fewer denials may come from disks that are refilling.
+    /// if more than a third deny holding their shards, and too few hold one to rebuild it. Denials alone
+    /// may come from disks that are refilling.
     async fn may_lack_assured_shard(&self, successor: &Successor) -> Result<bool, RequestError> {
         let (store, chain) = (self.catalog.store.clone(), self.chain.clone());
         let Successor { index, tenure_end, .. } = *successor;
@@ -216,8 +217,11 @@ impl Retirement {
         let replies =
             Fanout::new(requests, CONCURRENT_QUERY_COUNT).collect_answers(usize::MAX).await;
         Ok((0..positions.len()).any(|column| {
-            let denials = replies.iter().filter(|is_held| is_held.get(column) == Some(&false));
-            denials.count() < self.chain.parameters().two_thirds()
+            let count_replies = |is_held| {
+                replies.iter().filter(|reply| reply.get(column) == Some(&is_held)).count()
+            };
+            count_replies(false) < self.chain.parameters().confirmation_threshold()
+                || count_replies(true) >= self.chain.parameters().recovery_threshold()
         }))
     }
 
