@@ -1,4 +1,6 @@
-# What the fixes to 5c6e8ca cost without faults
+# What the fixes to 5c6e8ca cost
+
+## Without faults
 
 5c6e8ca and 7414cc3 ran alternately, three times each, on one otherwise idle host with 32 AMD EPYC cores and 126 GiB. The command was `coreguard-testbed run scenarios/NAME.toml`, in a release build. Later fixes are not measured.
 
@@ -14,3 +16,17 @@
 | | Written, GB | 31.9 each | 34.2 each |
 
 Every invariant held, and every package was inside its slot. Both commits missed the 570 ms bound of `full-size` in every run. Only two differences exceed the spread: at full count, validators write 7% more and use 3% more memory.
+
+## After an outage
+
+`outage.toml` ran in the same way, against 247f241 with the paced listings of 4c5b269. It shows the cost of [shedding load for slow relays](bug-overload-outlasts-outage.md), together with all earlier fixes. The restart is in slot 26.
+
+| Figure | 5c6e8ca | With the fixes |
+|---|---|---|
+| Outcome | Fails, passes, passes | Passes three times |
+| Wait for the hypervisor, s | 262, 14, 9 | 36, 10, 5 |
+| Eligible light packages inside their slot, whole run | 55%, 68%, 65% | 68%, 70%, 72% |
+| Light packages with a receipt, of 14,080 | 10,805, 11,718, 11,707 | 11,207, 11,305, 11,466 |
+| First slot by which 6,000 receipts exist | 30, 28, 28 | 30 each |
+
+Every invariant held. Against the two undisturbed runs of 5c6e8ca, receipts resume two slots later, and 2 to 4% fewer light packages get one. Which fix causes that is not known.

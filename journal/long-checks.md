@@ -38,3 +38,5 @@ In the last two, after a long history of replacements, a successor returns from 
 **`liars-retired`**, with seed 9109 and dev builds on a saturated host, left a successor incomplete after 100 s in 5 of 7 runs. It did so in 3 of 4 without the [latest changes to inheritance](bug-liars-make-successors-deny-package.md). One successor counted the same three missing shards from slot 126 to slot 346, so load was not the only cause. [A lying predecessor](bug-lying-predecessor-keeps-successor-incomplete.md) was another.
 
 One later run of four failed "resumed work gets a final answer", although `submit` had answered `ReportMismatch` at its first attempt. The check looked for the false receipt beside `--receipt`, but it is saved beside `--journal`, where the check now looks.
+
+Seeds 720000 to 720899 all passed at dbd0fdd.
