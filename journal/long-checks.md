@@ -23,6 +23,12 @@ All runs used dev-profile binaries on one host with 32 CPUs, whose load average 
 
 **A damaged `identity`.** A bit flip hit that file just after a validator's start on an empty disk, before any section had a copy. The next start failed, as 5c6e8ca's code does too. Neither the store nor the check was changed, so this can recur. The later pass is no fix.
 
+**Seed 9301** ran once at 7d3ee95, beside other tests: 38 of the 41 profiles and upgrades passed. None of the three failures is diagnosed.
+
+- `upgrade` from 6912f48 failed one of 303 submissions. One guarantor had restarted after its anchor, and the other two kept refusing with `NoCosigner` for five slots.
+- `expiry` had one successful read from shards among 122 that it requires to be refused.
+- `liars-control` did not produce the false certified result that its check must catch, so that run does not show that the check can fail.
+
 ## Simulation
 
 | Commit | First seed | Seeds | Failures |
