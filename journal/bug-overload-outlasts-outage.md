@@ -16,18 +16,19 @@ Temporary counters of streams, CPU time and datagrams by slot showed them, at 34
 
 ## Runs
 
-Each row is one run on one host with 32 cores. The hypervisor took up to 30% of the CPU time in the first and up to 13% in the second, so the difference is not the fixes' alone.
+Each row is one run on one host with 32 cores. The hypervisor took up to 30% of the CPU time in the first, up to 13% in the second, and almost none after the return in the third. The second was also short of page cache, and other jobs may have overlapped it. So the differences are not the fixes' alone.
 
 | Code | Light packages inside the slot: 14 to 24; 44 to 50 | Receipts per slot, 47 to 50, of 340 offered |
 |---|---|---|
 | 95cd0dd | 0.4%; 0% | 4 |
 | With the first two fixes, the paced floor polls and the counters | 100%; 0% | 335 |
+| 7d3ee95 | 100%; 100% | 370 |
 
 ## What remains
 
-The scenario still fails, and the third fix has not run at 1,023 validators.
+The scenario still fails by one package: 27 of the 28 heavy ones of slots 44 to 50 were inside their slot. Every other bound held.
 
-- The return saturates the host for six slots, with two million datagrams per slot against 0.2 million. They are far more than its 230,000 dials and its streams need. The guess is that pings and probes for lost packets rely on round trips that were measured without load.
-- After that, about 2,200 threads wait for the shared disk, and relays answer in 3 s. The page cache was short of memory in that run, and the disk read up to 110 MB/s, so it needs a run on an idle host.
+- In the second run, the return saturated the host for six slots, with two million datagrams per slot against 0.2 million. They are far more than its 230,000 dials and its streams need. The guess is that pings and probes for lost packets rely on round trips that were measured without load.
+- In the third, up to 2,200 threads then waited for the shared disk, and the CPUs had no idle time until the run ended.
 
 **Cost.** If half of a guarantor's relays take over 3 s, it admits one package at a time for up to two slots, and repairs more slowly.
