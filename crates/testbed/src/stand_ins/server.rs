@@ -230,8 +230,8 @@ impl StandIns {
             kind::FORWARD_ACKNOWLEDGED_TICKET => {
                 vec![encode(&self.acknowledge_ticket(member, &decode(message)?)?)]
             }
-            // A stand-in has no pool.
-            kind::QUERY_TICKET => Err(Reason::NotFound)?,
+            // A stand-in has no pool, and keeps no roots of expired packages.
+            kind::QUERY_TICKET | kind::FIND_EXPIRED_ROOTS => Err(Reason::NotFound)?,
             kind::FETCH_TICKETS => vec![encode(&self.list_missing_tickets(&decode(message)?))],
             kind::RELAY_SHARDS | kind::PUSH_SHARDS => {
                 bail!("a sample cannot emulate the relays of small shards")
