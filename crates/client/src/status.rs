@@ -1,4 +1,4 @@
-//! One view of the whole network, from what each validator says about itself (CE 209, 230, 236).
+//! One view of the whole network, from what each validator says about itself (CE 209, 230, 236, 248).
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
@@ -9,6 +9,7 @@ use coreguard_protocol::{
 };
 use coreguard_request::methods::{
     CheckMayStop, GetCoreQueue, GetCustodyStatus, GetLotteryStatus, GetNodeStatus, GetProcessInfo,
+    ListDisconnectedPeers,
 };
 use coreguard_runtime::Clock;
 use futures::future::join_all;
@@ -81,6 +82,10 @@ pub struct NetworkStatus {
     pub versions: Vec<Option<String>>,
     /// The earlier holders of each index, newest first.
     pub replaced_validators: Vec<ReplacedValidator>,
+    /// The peers to which each validator says it has no connection, by index, or `None` if it did not
+    /// answer that request. A release before 0.3.0 names none.
+    disconnected_peers: Vec<Option<BTreeSet<ValIndex>>>,
+    quorum: usize,
 }
 
 impl NetworkStatus {
@@ -89,13 +94,43 @@ impl NetworkStatus {
         self.validators.iter().flatten().count()
     }
 
-    /// Returns the number of validators that say they are not syncing, and can write to their disks.
+    /// Returns the most assurances that one validator can collect: those of itself and its connected
+    /// peers that say they are not syncing, and can write to their disks.
     pub fn count_assuring(&self) -> usize {
-        let can_assure = |status: &&ValidatorStatus| {
+        let assurers = self.select_live(|status| {
             status.node.first_signable_anchor.is_some()
                 && status.custody.is_some_and(|custody| !custody.is_disk_failing)
+        });
+        assurers.iter().map(|&index| self.count_connected(index, &assurers)).max().unwrap_or(0)
+    }
+
+    /// Returns the validators that are connected neither to a quorum of those that answered, nor to
+    /// all of them. The client may reach both sides of a partition.
+    pub fn get_partitioned_validators(&self) -> Vec<ValIndex> {
+        let mut reporters = self.select_live(|_| true);
+        reporters.retain(|&index| self.disconnected_peers[usize::from(index)].is_some());
+        let required_count = reporters.len().min(self.quorum);
+        let is_partitioned = |&index: &_| self.count_connected(index, &reporters) < required_count;
+        reporters.iter().copied().filter(is_partitioned).collect()
+    }
+
+    fn select_live(&self, is_selected: impl Fn(&ValidatorStatus) -> bool) -> Vec<ValIndex> {
+        ((0..).zip(&self.validators))
+            .filter_map(|(index, result)| result.as_ref().is_ok_and(&is_selected).then_some(index))
+            .collect()
+    }
+
+    /// Counts the `peers` that are `validator` or are connected to it. Both ends must report a
+    /// connection, so that a liar cannot join the sides of a partition.
+    fn count_connected(&self, validator: ValIndex, peers: &[ValIndex]) -> usize {
+        let reports_connection = |source: ValIndex, target| {
+            (self.disconnected_peers[usize::from(source)].as_ref())
+                .is_some_and(|disconnected| !disconnected.contains(&target))
         };
-        self.validators.iter().flatten().filter(can_assure).count()
+        let is_connected = |&&peer: &&_| {
+            reports_connection(validator, peer) && reports_connection(peer, validator)
+        };
+        peers.iter().filter(is_connected).count()
     }
 
     /// Returns whether `validator` would sign a package that is anchored at `self.slot`.
@@ -113,11 +148,18 @@ impl NetworkStatus {
         (0..).map_while(|core| self.epoch.get_guarantors(core, self.slot))
     }
 
-    /// Returns the cores of which fewer than two guarantors are signing.
+    /// Returns the cores that lack two connected, signing guarantors of which one is not partitioned.
     pub fn get_cores_without_pair(&self) -> Vec<CoreIndex> {
+        let partitioned = self.get_partitioned_validators();
+        let has_pair = |group: Group| {
+            let signers = Vec::from_iter(group.into_iter().filter(|&index| self.is_signing(index)));
+            signers.iter().any(|&index| {
+                !partitioned.contains(&index) && self.count_connected(index, &signers) >= 2
+            })
+        };
         (0..)
             .zip(self.get_groups())
-            .filter(|(_, group)| group.iter().filter(|&&index| self.is_signing(index)).count() < 2)
+            .filter(|&(_, group)| !has_pair(group))
             .map(|(core, _)| core)
             .collect()
     }
@@ -148,19 +190,27 @@ impl Client {
         let answers = self.recovery.ask_all(&epoch, MIN_STRAGGLER_WAIT, deadline, fetch);
         let (answers, replaced_validators) =
             tokio::join!(biased; answers, self.fetch_replaced_validators(slot, announcements));
-        let (validators, versions): (Vec<_>, _) = (answers.into_iter())
+        let (validators, versions, disconnected_peers): (Vec<_>, _, _) = (answers.into_iter())
             .map(|answer| match answer.unwrap_or(Err(RequestError::Timeout)) {
-                Ok((status, version)) => (Ok(status), version),
-                Err(error) => (Err(error), None),
+                Ok((status, version, disconnected)) => (Ok(status), version, disconnected),
+                Err(error) => (Err(error), None, None),
             })
-            .unzip();
+            .collect();
         let is_ahead =
             |status: &&ValidatorStatus| status.clock_offset_ms > MAX_CLOCK_SKEW.as_millis() as i64;
         let ahead_count = validators.iter().flatten().filter(is_ahead).count();
         if ahead_count >= self.parameters().confirmation_threshold() && self.sync_clock().await {
             return Box::pin(self.poll_network_status()).await;
         }
-        Ok(NetworkStatus { slot, epoch, validators, versions, replaced_validators })
+        Ok(NetworkStatus {
+            slot,
+            epoch,
+            validators,
+            versions,
+            replaced_validators,
+            disconnected_peers,
+            quorum: self.parameters().quorum(),
+        })
     }
 
     /// Asks each earlier holder of each index in `slot` whether it may stop.
@@ -263,21 +313,26 @@ impl Client {
         self.call::<GetLotteryStatus>(validator.to_peer(), &epoch).await
     }
 
-    /// Returns the status of `validator` with its `custody`, and its version.
+    /// Returns the status of `validator` with its `custody`, its version and its disconnected peers.
     async fn fetch_full_status(
         &self,
         validator: &Validator,
         announcements: &OnceCell<()>,
-    ) -> Result<(ValidatorStatus, Option<String>), RequestError> {
+    ) -> Result<(ValidatorStatus, Option<String>, Option<BTreeSet<ValIndex>>), RequestError> {
         self.dial_validator(validator, announcements).await;
-        let (status, custody, process) = tokio::join!(
+        let (status, custody, process, disconnected) = tokio::join!(
             biased;
             self.time_node_status(validator),
             self.fetch_custody_status(validator),
             self.call::<GetProcessInfo>(validator.to_peer(), &()),
+            self.call::<ListDisconnectedPeers>(validator.to_peer(), &()),
         );
+        let disconnected = match disconnected {
+            Err(error) if error.is_unsupported() => Some(BTreeSet::new()),
+            result => result.ok(),
+        };
         let status = ValidatorStatus { custody: custody.ok(), ..status? };
-        Ok((status, process.ok().map(|process| process.version)))
+        Ok((status, process.ok().map(|process| process.version), disconnected))
     }
 
     /// Returns the status of `validator` without its `custody`.

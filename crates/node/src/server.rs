@@ -170,6 +170,7 @@ impl Server {
             addresses,
             ..
         } = self;
+        let peers = &synchronizer.peers;
         macro_rules! route {
             ($($method:ident: $access:ident => $service:ident.$handler:ident,)+) => {
                 match request.kind {
@@ -220,6 +221,7 @@ impl Server {
             FinishHandover: Anyone => synchronizer.handle_handover_end,
             GetFormerHolders: Anyone => synchronizer.serve_former_holders,
             GetProcessInfo: Anyone => self.serve_process_info,
+            ListDisconnectedPeers: Anyone => peers.serve_disconnected_peers,
             GetCoreQueue: Anyone => guarantor.serve_queue,
             GetGuarantorLoad: Anyone => guarantor.serve_load,
             ExchangeAddresses: Anyone => addresses.handle_exchange,

@@ -23,6 +23,13 @@ pub enum CallError {
     Decode(#[from] DecodeError),
 }
 
+impl CallError {
+    /// Returns whether the peer lacks the stream kind, as an earlier release may.
+    pub fn is_unsupported(&self) -> bool {
+        matches!(self, Self::Refused(refusal) if refusal.reason == Reason::Unsupported)
+    }
+}
+
 /// The replies to a request that has been sent.
 pub struct Replies<M> {
     receiver: ReceiveHalf,

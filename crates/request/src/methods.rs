@@ -3,12 +3,12 @@
 //! The streams that carry a bundle or a pushed shard are not here: their recipient acts on each
 //! message, or reserves its memory, before the next arrives.
 
-use std::ops::Range;
+use std::{collections::BTreeSet, ops::Range};
 
 use coreguard_protocol::{
     AddressAnnouncement, Assurance, CoreIndex, EpochIndex, ErasureRoot, Hash, MAX_ANNOUNCEMENT_LEN,
     MAX_PACKAGE_LEN, Public, ReportGuarantee, SegmentId, SegmentTreeRoot, Signature, Slot,
-    WorkPackageHash, WorkReport, WorkReportHash, messages::*,
+    ValIndex, WorkPackageHash, WorkReport, WorkReportHash, messages::*,
 };
 
 use crate::format::{Encoded, Format, Raw, Sequence};
@@ -107,6 +107,8 @@ define_methods! {
     FinishHandover = FINISH_HANDOVER: ReadRequests<TenureId> => Small<bool>;
     GetFormerHolders = GET_FORMER_HOLDERS: () => Encoded<FormerHolders, MAX_READ_REQUEST_LEN>;
     GetProcessInfo = GET_PROCESS_INFO: () => Small<ProcessInfo>;
+    ListDisconnectedPeers = LIST_DISCONNECTED_PEERS:
+        () => Encoded<BTreeSet<ValIndex>, MAX_INDEX_SET_LEN>;
     GetCoreQueue = GET_CORE_QUEUE: Small<CoreIndex> => Small<CoreQueue>;
     GetGuarantorLoad = GET_GUARANTOR_LOAD: Small<Public> => Small<GuarantorLoad>;
     GetSchedule = GET_SCHEDULE: Small<EpochIndex> => Records;

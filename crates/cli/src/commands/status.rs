@@ -69,6 +69,7 @@ pub async fn run(args: Args) -> Result<Report> {
                     "unreachable_validators",
                     select_validators(&status, |status| status.is_none()),
                 )
+                .with("partitioned_validators", status.get_partitioned_validators())
                 .with(
                     "syncing_validators",
                     select_validators(&status, |status| status.is_some_and(is_syncing)),

@@ -2,15 +2,21 @@
 
 use std::{future::ready, sync::Arc};
 
-use coreguard_network::{Endpoint, TrafficClass};
-use coreguard_protocol::{ChainView, PeerDetails, PeerId, Validator};
-use coreguard_request::{Method, ReplyOf, RequestOf, call, methods::GetNodeStatus};
+use coreguard_network::{Endpoint, PeerState, TrafficClass};
+use coreguard_protocol::{ChainView, PeerDetails, PeerId, ValIndex, Validator};
+use coreguard_request::{
+    Method, ReplyOf, RequestOf, call,
+    methods::{GetNodeStatus, ListDisconnectedPeers},
+};
 use futures::{StreamExt, stream};
 use rand::{Rng, seq::SliceRandom};
 use tokio::time::timeout;
 
 use super::{Chain, clock::CONCURRENT_QUERY_COUNT};
-use crate::{request::RequestError, timing::PEER_REQUEST_TIMEOUT};
+use crate::{
+    request::{Call, RequestError},
+    timing::PEER_REQUEST_TIMEOUT,
+};
 
 /// A validator's connections to those of the current epoch, or of the last if the schedule has ended.
 #[derive(Clone, Copy, Debug)]
@@ -49,22 +55,41 @@ impl Peers {
         )
     }
 
-    /// Counts the connections to the current validators. The mesh also has the keys of the adjacent
+    /// Returns the state of each other current validator. The mesh also has the keys of the adjacent
     /// epochs, with which an index would count twice.
-    pub fn count_connections(&self) -> RosterConnections {
+    fn list_roster_states(&self) -> Vec<(ValIndex, PeerState)> {
         let chain = &self.chain;
         let epoch =
             chain.get_latest_epoch(chain.parameters().get_epoch_index(chain.get_current_slot()));
-        let validators = &epoch.roster().validators;
-        let others = validators.iter().filter(|validator| validator.ed25519 != chain.own_key);
-        let ids = Vec::from_iter(others.map(|validator| PeerId(validator.ed25519)));
-        let states = self.endpoint.list_peer_states(&ids);
-        let connected_count = states.iter().filter(|state| state.is_connected).count();
+        let (indices, ids): (Vec<ValIndex>, Vec<_>) = ((0..).zip(&epoch.roster().validators))
+            .filter(|(_, validator)| validator.ed25519 != chain.own_key)
+            .map(|(index, validator)| (index, PeerId(validator.ed25519)))
+            .unzip();
+        indices.into_iter().zip(self.endpoint.list_peer_states(&ids)).collect()
+    }
+
+    /// Counts the connections to the current validators.
+    pub fn count_connections(&self) -> RosterConnections {
+        let states = self.list_roster_states();
+        let own_count = usize::from(self.chain.parameters().validator_count) - states.len();
+        let connected_count = states.iter().filter(|(_, state)| state.is_connected).count();
         RosterConnections {
             connected_count,
-            unreachable_count: states.iter().filter(|state| state.is_unreachable).count(),
-            live_count: connected_count + validators.len() - ids.len(),
+            unreachable_count: states.iter().filter(|(_, state)| state.is_unreachable).count(),
+            live_count: connected_count + own_count,
         }
+    }
+
+    /// Serves CE 248.
+    pub async fn serve_disconnected_peers(
+        &self,
+        mut call: Call<'_, ListDisconnectedPeers>,
+    ) -> Result<(), RequestError> {
+        call.receive().await?;
+        let indices = (self.list_roster_states().into_iter())
+            .filter_map(|(index, state)| (!state.is_connected).then_some(index))
+            .collect();
+        call.reply(&indices).await
     }
 
     /// Two thirds, this validator included, have a holder of every certified package even if one

@@ -128,6 +128,9 @@ pub const COPY_IMPORTS: u8 = 246;
 
 /// `-> FIN`, `<- ProcessInfo`.
 pub const GET_PROCESS_INFO: u8 = 249;
+/// `-> FIN`, `<- len++[Validator Index]`: the other current validators to which the acceptor has no
+/// working connection, in ascending order.
+pub const LIST_DISCONNECTED_PEERS: u8 = 248;
 /// `-> Core Index`, `<- CoreQueue`.
 pub const GET_CORE_QUEUE: u8 = 242;
 /// `-> Builder Key`, `<- GuarantorLoad`.

@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use coreguard_client::SubmitOptions;
-use coreguard_protocol::messages::kind;
+use coreguard_protocol::{CoreIndex, ValIndex, codec, messages::kind};
 use coreguard_simulation::{Cluster, ClusterConfig};
 use tokio::time::{sleep, timeout};
 
@@ -127,5 +127,54 @@ fn failed_quorum_check_does_not_call_unsynced_validators_silent() {
         cluster.wait_slots(30).await;
         let message = cluster.create_client().check_quorum().await.unwrap_err().to_string();
         assert!(message.starts_with("0 validators confirmed that they are synced"), "{message}");
+    });
+}
+
+/// Cuts only the links between `left` and `right`. Returns the count of assuring validators, the
+/// partitioned validators and the cores without a pair, for a client that reaches every validator.
+async fn fetch_status_after_cut(
+    cluster: &mut Cluster,
+    left: &[ValIndex],
+    right: &[ValIndex],
+) -> (usize, Vec<ValIndex>, Vec<CoreIndex>) {
+    cluster.network.set_cuts(
+        left.iter()
+            .flat_map(|&host| right.iter().flat_map(move |&other| [(host, other), (other, host)])),
+    );
+    cluster.wait_slots(30).await;
+    let status = cluster.create_client().fetch_network_status().await.unwrap();
+    (status.count_assuring(), status.get_partitioned_validators(), status.get_cores_without_pair())
+}
+
+#[test]
+fn partition_has_no_quorum_although_the_client_reaches_both_sides() {
+    run_with(ClusterConfig::new(1, 6), async |cluster| {
+        let expected = (4, Vec::from_iter(0..6), vec![0, 1]);
+        assert_eq!(fetch_status_after_cut(cluster, &[0, 1], &[2, 3, 4, 5]).await, expected);
+        assert_eq!(fetch_status_after_cut(cluster, &[], &[]).await, (6, vec![], vec![]));
+    });
+}
+
+#[test]
+fn isolated_validator_is_partitioned_although_it_reports_every_connection() {
+    run_with(ClusterConfig::new(1, 6), async |cluster| {
+        cluster.get_host(0).behavior.lock().rewrite = Some(Box::new(|context, message| {
+            let is_forged = context.kind == kind::LIST_DISCONNECTED_PEERS;
+            Some(if is_forged { codec::encode(&Vec::<ValIndex>::new()) } else { message })
+        }));
+        let summary = fetch_status_after_cut(cluster, &[0], &[1, 2, 3, 4, 5]).await;
+        assert_eq!(summary, (5, vec![0], vec![]));
+    });
+}
+
+#[test]
+fn one_cut_link_keeps_the_quorum_and_an_outage_is_no_partition() {
+    run_with(ClusterConfig::new(1, 6), async |cluster| {
+        cluster.kill([5]);
+        let (assuring_count, partitioned, _) = fetch_status_after_cut(cluster, &[0], &[1]).await;
+        assert_eq!((assuring_count, partitioned), (5, vec![0, 1]));
+        cluster.kill([4]);
+        let (assuring_count, partitioned, _) = fetch_status_after_cut(cluster, &[], &[]).await;
+        assert_eq!((assuring_count, partitioned), (4, vec![]));
     });
 }

@@ -161,6 +161,7 @@ impl StandIns {
             kind::GET_PROCESS_INFO => {
                 vec![encode(&ProcessInfo { uptime_ms: 0, version: "stand-in".into() })]
             }
+            kind::LIST_DISCONNECTED_PEERS => vec![encode(&Vec::<ValIndex>::new())],
             // A client asks after an unanswered dial. No validator of a run announces an address.
             kind::EXCHANGE_ADDRESSES => vec![encode(&Vec::<AddressAnnouncement>::new())],
             kind::GET_SEAL => {

@@ -48,6 +48,7 @@ impl Target {
             | kind::GET_CUSTODY_STATUS
             | kind::CHECK_MAY_STOP
             | kind::GET_FORMER_HOLDERS
+            | kind::LIST_DISCONNECTED_PEERS
             | kind::GET_PROCESS_INFO => return Vec::new(),
             kind::SUBMIT_PACKAGE | kind::SUBMIT_AND_WATCH => encode_submission(package).into(),
             kind::SUBMIT_BUNDLE => {
