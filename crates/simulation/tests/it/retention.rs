@@ -58,6 +58,24 @@ fn build_config() -> ClusterConfig {
     config
 }
 
+/// An open bug: see `journal/bug-expired-package-stays-readable.md`.
+#[test]
+#[should_panic(expected = "the expired package is readable")]
+fn expired_package_is_refused_after_downtime_of_all_validators() {
+    run_with(build_config(), async |cluster| {
+        let package = prepare_small(cluster, 0);
+        let guarantee = certify(cluster, &package).await.guarantee().clone();
+        cluster.wait_slots(2).await;
+        cluster.kill(cluster.list_hosts());
+        cluster.wait_slots(RETENTION_SLOTS / 2).await;
+        cluster.restart(cluster.list_hosts()).await;
+        let expiry_slot = cluster.parameters().get_expiry_slot(guarantee.anchor_slot());
+        cluster.wait_for_slot(expiry_slot + 4).await;
+        let result = cluster.create_client().fetch_bundle(&guarantee, Source::Shards).await;
+        assert!(result.is_err(), "the expired package is readable");
+    });
+}
+
 #[test]
 fn shared_clock_jump_neither_shortens_retention_nor_prevents_expiry() {
     for is_restarted in [false, true] {

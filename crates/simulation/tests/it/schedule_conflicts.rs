@@ -215,23 +215,41 @@ fn client_does_not_take_a_record_that_only_one_running_validator_has() {
     });
 }
 
+/// Confirms a record of 100 epochs. All validators but the first then lose it, and get one of 50
+/// epochs from the same authority.
+async fn replace_confirmed_record_on_peers(cluster: &mut Cluster) {
+    let peers = 1..cluster.parameters().validator_count;
+    cluster.append_record(100, |_| {});
+    cluster.publish_schedule().await;
+    cluster.wait_slots(5).await;
+    cluster.kill(cluster.list_hosts());
+    peers.clone().for_each(|host| cluster.wipe_disk(host));
+    cluster.restart(peers.clone()).await;
+    peers.for_each(|host| append_signed(get_schedule(cluster, host), 50, |_| {}));
+    cluster.restart([0]).await;
+}
+
 #[test]
 fn confirmed_record_yields_to_the_current_authority_and_validators() {
     for validator_count in [6, 9] {
         run_with(build_config(validator_count), async |cluster| {
-            cluster.append_record(100, |_| {});
-            cluster.publish_schedule().await;
-            cluster.wait_slots(5).await;
-            cluster.kill(cluster.list_hosts());
-            (1..validator_count).for_each(|host| cluster.wipe_disk(host));
-            cluster.restart(1..validator_count).await;
-            (1..validator_count)
-                .for_each(|host| append_signed(get_schedule(cluster, host), 50, |_| {}));
-            cluster.restart([0]).await;
+            replace_confirmed_record_on_peers(cluster).await;
             assert_eq!(restart_exited(cluster, 10).await, [0]);
             assert_eq!(get_schedule(cluster, 0).end_epoch(), 52);
         });
     }
+}
+
+/// An open bug, and the cost of the previous test's repair: see
+/// `journal/bug-confirmed-record-never-replaced.md`.
+#[test]
+#[should_panic(expected = "a confirmed record has changed")]
+fn confirmed_record_never_changes() {
+    run_with(build_config(6), async |cluster| {
+        replace_confirmed_record_on_peers(cluster).await;
+        restart_exited(cluster, 10).await;
+        assert!(has_true_records(cluster, 0), "a confirmed record has changed");
+    });
 }
 
 /// Returns a client that has started while only validator 0 ran. Afterwards, all the others run.

@@ -457,6 +457,32 @@ fn successor_does_not_deny_a_package_of_a_slot_that_it_has_not_closed() {
     });
 }
 
+/// Lists a package after a takeover and `delay_slots`, with a third of the validators down.
+fn check_listing_after_takeover(delay_slots: Slot) {
+    run_with(create_config(), async |cluster| {
+        let successor = replace_validators(cluster, &[0]).await[0];
+        cluster.restart([successor]).await;
+        cluster.wait_for_slot(EPOCH_SLOTS - 4).await;
+        certify_small(cluster, 0).await;
+        cluster.wait_for_slot(EPOCH_SLOTS + delay_slots).await;
+        cluster.kill([4, 5]);
+        let listed = cluster.create_client().list_guarantees(0, 0..EPOCH_SLOTS).await;
+        assert_eq!(listed.expect("the successor counts as down").len(), 1);
+    });
+}
+
+#[test]
+fn successor_counts_for_a_listing_once_it_has_closed_its_predecessors_slots() {
+    check_listing_after_takeover(40);
+}
+
+/// An open bug: see `journal/bug-successor-denies-unclosed-slots.md`.
+#[test]
+#[should_panic(expected = "the successor counts as down")]
+fn successor_counts_for_a_listing_just_after_its_takeover() {
+    check_listing_after_takeover(2);
+}
+
 #[test]
 fn follower_returns_closed_history_while_a_successor_cannot_close_later_slots() {
     run_with(create_config(), async |cluster| {
