@@ -57,6 +57,8 @@ pub struct Reception {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum ShareState {
     Active,
+    /// The receiver cannot read CE 244, and may sign once it gets the whole bundle by CE 134.
+    Incompatible,
     Failed(Refusal),
 }
 

@@ -129,6 +129,32 @@ fn stripe_of_a_faulty_importer_is_fetched_by_the_others() {
     }
 }
 
+/// 6912f48 has another format of CE 244, so each side refuses the other's as malformed.
+#[test]
+fn guarantors_with_incompatible_package_shares_certify_a_long_upload_without_the_third() {
+    run_nearby(ImportPath::Any, async |cluster| {
+        let [lead, co_guarantor, third] = cluster.get_guarantors(0);
+        cluster.restart([third]).await;
+        for host in [lead, co_guarantor] {
+            cluster.get_host(host).behavior.lock().rewrite =
+                Some(Box::new(|context, message| {
+                    match (context.kind, context.is_initiator, context.message_index) {
+                        (kind::SHARE_PACKAGE, true, 0) => {
+                            Some([&message[..], &[0]].concat().into())
+                        }
+                        _ => Some(message),
+                    }
+                }));
+        }
+        let work = build_work(cluster, UPLOAD_LEN);
+        let package = cluster.prepare(0, work);
+        // The third is connected again, and refuses the package with `AnchoredBeforeStart`.
+        cluster.wait_slots(1).await;
+        let client = cluster.create_client();
+        submit_to(&client, lead, &package.signed).await.expect("two guarantors share by CE 134");
+    });
+}
+
 #[test]
 fn upload_reaches_the_end_of_the_chain_with_or_without_the_middle() {
     // Altered extrinsics show only in their hash, after the whole transfer.

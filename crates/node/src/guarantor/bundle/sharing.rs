@@ -9,7 +9,7 @@ use std::{
 use bytes::Bytes;
 use coreguard_network::{CANCELLED, Error::Stopped, SendHalf, TrafficClass};
 use coreguard_protocol::{
-    ValIndex, VerifiedBundle, codec,
+    Reason, ValIndex, VerifiedBundle, codec,
     messages::{MAX_SMALL_MESSAGE_LEN, ReportSignature, ShareHeader, SharePlan, ShareRoute, kind},
 };
 use coreguard_runtime::Backoff;
@@ -139,9 +139,16 @@ impl BundleTransfer {
                 // If an import is invalid, the builder needs this guarantor's own refusal.
                 let mut is_resolved = job.assembly.is_resolved.subscribe();
                 drop(timeout_at(job.release_deadline, is_resolved.wait_for(|&is| is)).await);
+                // Releases before 0.2.0 refuse CE 244. Passing that on would end the builder's upload.
+                let share = match (stream_kind, error.0.reason) {
+                    (kind::SHARE_PACKAGE, Reason::Malformed | Reason::Unsupported) => {
+                        ShareState::Incompatible
+                    }
+                    _ => ShareState::Failed(error.0),
+                };
                 job.update(|state| {
                     if job.assembly.share_generation.load(Relaxed) == generation {
-                        state.handle_share(receiver, ShareState::Failed(error.0));
+                        state.handle_share(receiver, share);
                     }
                 });
             }
