@@ -33,6 +33,7 @@ BATCH_CHECKS = (
     *[FALSE_PARTS_REFUSED, PARTS_AGREE, TRUE_PARTS_SIGNED],
 )
 LOTTERY_COUNT = 4
+MAX_CONTROL_ROUND_COUNT = 5
 # What a quorum of mocks answers in the control.
 CONTROL_VARIANTS = {200: "false report", 205: "denial", 206: "valid assurance"}
 CONTROL_VARIANTS |= {208: "empty", 209: "truth", 214: "all excluded", 234: "truth"}
@@ -219,13 +220,28 @@ def lie_about_tickets(load: Load) -> None:
     require_false_messages(load, (131, 132, 220, 221))
 
 
+def submit_until_mocks_sign(load: Load, mocks: list[Node]) -> None:
+    """Two real validators in one group certify the true result. Another core then has only mocks,
+    although a builder that waits for them can also rotate to the real pair."""
+    history, mock_keys = load.cluster.history, {node.key for node in mocks}
+    verifier = Verifier(load.profile, history.network_id, history.network_json)
+    cores, submit = range(load.profile.core_count), load.builders.submit_program
+    for _ in range(MAX_CONTROL_ROUND_COUNT):
+        run_concurrently([partial(submit, load.create_rng(), 1, core) for core in cores])
+        for work in load.builders.find_certified():
+            receipt = verifier.verify_receipt(bytes.fromhex(work.receipt or ""))
+            if mock_keys.issuperset(receipt.signer_keys):
+                return
+
+
 def lie_with_a_quorum(load: Load) -> None:
     """The control. No promise holds against a quorum, so the check must report violations."""
     builders, rng = load.builders, load.create_rng()
     works = [builders.publish_file(rng, core, 0) for core in range(load.profile.core_count)]
-    with replace_with_mocks(load, choose_colluders(load, load.profile.quorum)):
+    mocks = choose_colluders(load, load.profile.quorum)
+    with replace_with_mocks(load, mocks):
         load.cluster.sleep_slots(3 * load.profile.window_slots)
-        builders.submit_program(rng, 1)
+        submit_until_mocks_sign(load, mocks)
         with kill_nodes([node for node in load.cluster.nodes if node.process]):
             for work in works:
                 builders.list_core(work.core)
