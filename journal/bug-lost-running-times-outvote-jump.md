@@ -12,4 +12,4 @@ An independent tester of the last fixes found it with `revisions/lost_running_ti
 
 **Cost.** If all validators are upgraded at once, and over a third restart again in the four slots before that is confirmed, deletion can be late by one retention period.
 
-**Limit.** Two thirds that lose `state/time-floor` as well look like release 0.1.0, which saved neither file.
+Two thirds that lost `state/time-floor` as well [looked like release 0.1.0](bug-lost-floors-taken-for-upgrade.md).

@@ -124,8 +124,7 @@ impl Node {
                     &directory.signing_log,
                     network.parameters(),
                 );
-                let retention_clock =
-                    RetentionClock::load(&directory.files, &floor, directory.has_records());
+                let retention_clock = RetentionClock::load(&directory, &floor);
                 let schedule_log = ScheduleLog::load(directory.files.clone(), network);
                 Ok::<_, StartError>((directory, floor, retention_clock, schedule_log))
             })

@@ -9,7 +9,7 @@ use coreguard_store::StateFiles;
 use tokio::time::sleep;
 
 use super::{Chain, SavedFloor, floor::to_milliseconds};
-use crate::timing::CLOCK_CHECK_INTERVAL;
+use crate::{custody::DataDirectory, timing::CLOCK_CHECK_INTERVAL};
 
 /// The running time, and the running time and confirmed time of each mark, in milliseconds.
 const RETENTION_STATE: &str = "running-time";
@@ -50,14 +50,16 @@ impl RetentionClock {
     /// Without a stored value, `saved_floor` and the first confirmed time may both contain a jump. A mark
     /// at time zero then prevents deletion for one retention period, or until peers supply a time.
     /// It blocks on the disk.
-    pub fn load(files: &StateFiles, saved_floor: &SavedFloor, has_records: bool) -> Self {
-        let saved = (files.read_state(RETENTION_STATE))
+    pub fn load(directory: &DataDirectory, saved_floor: &SavedFloor) -> Self {
+        let saved = (directory.files.read_state(RETENTION_STATE))
             .inspect_err(|error| tracing::warn!(%error, "ignoring the stored running time"));
         // After a rollback, the stored value lacks the time that the earlier release has run.
         let saved = if saved_floor.is_of_earlier_release { Ok(None) } else { saved };
-        // Release 0.1.0 saved no floor. After a run of this release, a missing value may be lost.
-        let has_earlier_floor = saved_floor.is_of_earlier_release || saved_floor.floor.is_zero();
-        let may_be_upgraded = has_records && has_earlier_floor && matches!(saved, Ok(None));
+        // Missing files may be lost, so only a file that an earlier release wrote shows an upgrade.
+        let is_of_earlier_release = saved_floor.is_of_earlier_release
+            || (saved_floor.floor.is_zero() && directory.predates_seals());
+        let may_be_upgraded =
+            directory.has_records() && is_of_earlier_release && matches!(saved, Ok(None));
         saved.ok().flatten().and_then(|bytes| Self::decode(&bytes)).unwrap_or_else(|| {
             let running_time = Duration::ZERO;
             let times = BTreeSet::from([Duration::ZERO, saved_floor.floor]).into_iter();

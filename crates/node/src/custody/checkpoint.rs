@@ -13,10 +13,10 @@ use coreguard_store::{Error, Store};
 use tokio::time::{Instant, sleep};
 
 use super::{
-    Custody, Synchronizer,
+    Custody, DataDirectory, Synchronizer,
     inheritance::save_unchecked_closed_end,
     progress::load_state,
-    seals::{CLOSURE_STATE, Closure},
+    seals::{CLOSURE_STATE, Closure, SETTLED_END_STATE},
 };
 use crate::request::RequestError;
 
@@ -27,6 +27,15 @@ const CHECK_SAMPLE_SIZE: usize = 32;
 type Positions = BTreeSet<ListPosition>;
 /// The content of [`CLOSURE_STATE`], `unswept_start`, and the store's checkpoint.
 type Checkpoint = ((Slot, Positions, Positions), Option<Slot>, Bytes);
+
+impl DataDirectory {
+    /// Returns whether only releases without seals, which also saved no time floor, have left their
+    /// state here. It blocks on the disk.
+    pub fn predates_seals(&self) -> bool {
+        let is_missing = |name| matches!(self.files.read_state(name), Ok(None));
+        !is_missing(SETTLED_END_STATE) && is_missing(CLOSURE_STATE) && is_missing(CHECKPOINT_STATE)
+    }
+}
 
 impl Closure {
     /// Returns the saved closure, as far as the entries of `store` support it.

@@ -499,6 +499,60 @@ fn two_thirds_without_a_running_time_do_not_outvote_a_jump() {
     }
 }
 
+/// Removes the files of `state/` whose names start with one of `prefixes`, on all hosts.
+fn remove_state_files(cluster: &Cluster, prefixes: &[&str]) {
+    for host in &cluster.hosts {
+        for (path, _) in host.disk.list_files() {
+            let name = path.to_str().unwrap().strip_prefix("/data/state/");
+            if name.is_some_and(|name| prefixes.iter().any(|prefix| name.starts_with(prefix))) {
+                host.disk.remove(&path).unwrap();
+            }
+        }
+    }
+}
+
+/// Writes the cursor that release 0.1.0 saves, and that later releases leave in place.
+fn write_settled_ends(cluster: &Cluster, settled_end: Slot) {
+    for host in cluster.list_hosts() {
+        let store = cluster.open_store(host);
+        store.files().write_state("settled-end", &codec::encode(&settled_end)).unwrap();
+    }
+}
+
+#[test]
+fn lost_state_files_are_not_taken_for_an_upgrade() {
+    // In the second case, all state files are lost.
+    for prefixes in [&["running-time", "time-floor"][..], &[""]] {
+        run_with(build_long_config(10_000), async |cluster| {
+            let packages = certify_and_jump(cluster, JUMP_SLOTS).await;
+            cluster.kill(cluster.list_hosts());
+            cluster.wait_slots(1).await;
+            write_settled_ends(cluster, 0);
+            remove_state_files(cluster, prefixes);
+            cluster.restart(cluster.list_hosts()).await;
+            let is_lost =
+                |cluster: &Cluster| (0..6).any(|host| !cluster.has_shards(host, &packages));
+            assert!(!cluster.wait_until(30, is_lost).await, "lost files: {prefixes:?}");
+        });
+    }
+}
+
+#[test]
+fn upgrade_from_a_release_without_a_floor_does_not_delay_deletion() {
+    run_with(build_long_config(10_000), async |cluster| {
+        let packages = [certify_small(cluster, 0).await];
+        cluster.wait_slots(LONG_RETENTION_SLOTS).await;
+        cluster.kill(cluster.list_hosts());
+        cluster.wait_slots(1).await;
+        remove_state_files(cluster, &[""]);
+        write_settled_ends(cluster, LONG_RETENTION_SLOTS - 32);
+        cluster.restart(cluster.list_hosts()).await;
+        assert!(cluster.has_shards(0, &packages));
+        cluster.wait_slots(29).await;
+        assert!((0..6).all(|host| !cluster.has_shards(host, &packages)));
+    });
+}
+
 #[test]
 fn one_new_shard_does_not_release_a_predecessor_without_its_volume() {
     check_predecessor_without_its_volume(&[]);
