@@ -1,0 +1,23 @@
+"""Python withholds the receipt of an importer whose parent is certified seconds later."""
+
+import asyncio
+import sys
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).parents[1]))
+from harness import run_script
+from pipelining import start_cluster, submit_pair
+
+PAIR_COUNT = 3
+
+
+def run_scenario(cluster):
+    start_cluster(cluster, validator_count=12, uplink_mbit=25)
+    results = [asyncio.run(submit_pair(cluster, report_check=True)) for _ in range(PAIR_COUNT)]
+    errors = [str(error.cause) for _, _, error in results if error]
+    for error in errors:
+        print(f"{error[:50]} ... {error[-150:]}")
+    return errors, f"{len(errors)} of {PAIR_COUNT} importers raised OutcomeUnknownError"
+
+
+run_script(run_scenario)
