@@ -8,4 +8,4 @@ An independent tester of the followers' fixes found it, with `ordering/descendan
 
 **Test.** `descendant_on_another_core_does_not_count_as_an_earlier_exporter`, and a further case of `test_later_package_does_not_count_as_an_earlier_exporter`.
 
-**Cost and limits.** No further request. The ranks are still equal if both exporters import only by root, because followers do not fetch those packages.
+**Cost and limits.** No further request. The ranks are still equal if both exporters import only by root, which `bug-chain-by-root-is-reversed.md` resolves.

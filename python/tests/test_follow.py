@@ -433,6 +433,41 @@ async def test_later_package_does_not_count_as_an_earlier_exporter(
     assert await follower._prepare_slot(expected[::-1], repetitions) == expected
 
 
+@pytest.mark.parametrize("is_by_package", [False, True])
+async def test_cycle_starts_at_the_root_that_another_core_has_exported_first(
+    is_by_package: bool,
+) -> None:
+    async def count_all_but_one(_, positions):
+        return {each: HolderCount(3 if each == uncertified else 6, 6) for each in positions}
+
+    with start_devnet(validators=6, slot_ms=1500, rotation_slots=6) as devnet:
+        async with Client(devnet.network) as client:
+            await client.submit_package(devnet.build_package(0, b"the validators are ready"))
+            slot, guarantees = devnet.network.parameters.get_current_slot(), []
+            imports: list[Import] = []
+            for core, state in [(1, b"Y"), (1, b"Z"), (0, b"A"), (0, b"Z"), (1, b"B"), (1, b"A")]:
+                package = devnet.build_package(core, state, imports=imports, anchor_slot=slot)
+                guarantees.append((await client.submit_package(package)).guarantee)
+                imports = [Import(guarantees[-1].report.segments_root, 0)]
+                if is_by_package and state in (b"Y", b"B"):
+                    imports = [Import(package.hash, 0, is_by_package=True)]
+            expected, others = guarantees[2:4], [guarantees[1], *guarantees[4:]]
+            for uncertified in (None, *(each.report.position for each in others)):
+                with (
+                    patch("coreguard.order.count_holders", count_all_but_one),
+                    patch("coreguard.order.fetch_header", wraps=fetch_header) as fetch,
+                ):
+                    for listed in (expected, expected[::-1]):
+                        assert await sort_slot(client, listed) == expected
+                assert all(c.args[2].report.position != uncertified for c in fetch.call_args_list)
+            with (
+                patch("coreguard.order._MAX_TRACED_COUNT", 2),
+                patch("coreguard.order.fetch_header", wraps=fetch_header) as fetch,
+            ):
+                await sort_slot(client, expected)
+            assert fetch.call_count == len(expected) + 2
+
+
 async def test_new_cursor_does_not_expire_during_its_first_listing() -> None:
     async def request_page(*arguments: Any, **options: Any) -> Any:
         await devnet.wait_for_slot(start_slot + 20)

@@ -4,6 +4,7 @@
 //! A *complete* poll reads a quorum of seals, and is the only one that moves the cursor's boundary.
 //! In between, *sampled* polls ask a few validators, to find new packages early.
 
+mod ancestry;
 mod cursor;
 mod disputes;
 mod order;

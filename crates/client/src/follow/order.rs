@@ -3,15 +3,15 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use coreguard_protocol::{
-    PeerDetails, Reason, SegmentTreeRoot, Slot, VerifiedGuarantee,
+    PeerDetails, Reason, Slot, VerifiedGuarantee,
     messages::{GuaranteeKey, ListPosition, SurveyRequest},
 };
 use coreguard_recovery::Error::{Expired, InvalidEncoding};
 use coreguard_request::methods::{FindDeletedExporter, SurveyKey};
-use futures::{FutureExt, StreamExt, stream};
+use futures::{FutureExt, StreamExt, future::join_all, stream};
 use tokio::time::{Instant, sleep};
 
-use super::{Cursor, get_slot_positions};
+use super::{Cursor, ancestry::Ancestry, get_slot_positions};
 use crate::{
     Client, Error, RequestError, Source, client::REQUEST_TIMEOUT, status::MIN_STRAGGLER_WAIT,
 };
@@ -19,6 +19,9 @@ use crate::{
 pub(super) const MAX_CONCURRENT_FETCHES: usize = 32;
 /// The rank of an exporter that counts as preceding its importer. See [`History::rank_exporter`].
 const MAX_EXPORTER_RANK: u8 = 5;
+/// The most keys that are surveyed, and packages that are fetched, to trace the ancestry of one cycle.
+/// Any builder can add to an ancestry, by exporting one of its roots.
+const MAX_TRACED_COUNT: usize = 16;
 
 /// Certified packages that have not been returned yet.
 #[derive(Default)]
@@ -36,6 +39,13 @@ struct History<'a> {
     cursor: &'a Cursor,
     /// The positions that are being ordered. Those that are no longer pending count as returned.
     batch: &'a BTreeSet<ListPosition>,
+}
+
+/// The packages of a key that are not pending.
+enum Exporters {
+    /// One of them has been deleted, or is finished and has an earlier slot.
+    Earlier,
+    Listed(Vec<VerifiedGuarantee>),
 }
 
 impl OrderedPackages {
@@ -119,22 +129,78 @@ impl PendingPackages {
         let others =
             self.0.range(get_slot_positions(start.anchor_slot)).map(|(&position, _)| position);
         let others = Vec::from_iter(others.filter(|position| !cycle.contains(position)));
-        let (mut best_rank, mut best_importer) = (0, self.find_chain_end(cycle[0], false)[0]);
+        let (mut best_rank, mut best_importers) = (1, Vec::new());
         'importers: for importer in [&cycle[..], &others].concat() {
             let mut rank = MAX_EXPORTER_RANK;
             for (key, _) in self.list_exporters(importer, true) {
-                let GuaranteeKey::SegmentsRoot(root) = key else { continue 'importers };
-                rank = rank.min(self.rank_exporters(history, root, importer.anchor_slot).await);
-                if rank <= best_rank {
+                let GuaranteeKey::SegmentsRoot(_) = key else { continue 'importers };
+                rank = rank.min(self.rank_exporters(history, key, importer.anchor_slot).await);
+                if rank < best_rank {
                     continue 'importers;
                 }
             }
             if rank == MAX_EXPORTER_RANK {
                 return importer;
             }
-            (best_rank, best_importer) = (rank, importer);
+            if rank > best_rank {
+                (best_rank, best_importers) = (rank, Vec::new());
+            }
+            best_importers.push(importer);
         }
-        best_importer
+        match best_importers[..] {
+            [] => self.find_chain_end(cycle[0], false)[0],
+            [importer] => importer,
+            _ => {
+                let candidates = Vec::from_iter(best_importers.iter().map(|&importer| {
+                    self.list_exporters(importer, true).into_iter().map(|(key, _)| key).collect()
+                }));
+                let ancestry = self.trace_ancestry(history, &candidates, start.anchor_slot).await;
+                best_importers[ancestry.find_earliest(&candidates).unwrap_or(0)]
+            }
+        }
+    }
+
+    /// Follows the keys of `candidates` through the other packages of `anchor_slot`, breadth first.
+    async fn trace_ancestry(
+        &self,
+        history: &History<'_>,
+        candidates: &[BTreeSet<GuaranteeKey>],
+        anchor_slot: Slot,
+    ) -> Ancestry {
+        let mut visited = BTreeSet::from_iter(candidates.iter().flatten().copied());
+        let mut queue = VecDeque::from_iter(visited.iter().copied());
+        let (mut ancestry, mut remaining_count) = (Ancestry::default(), MAX_TRACED_COUNT);
+        for _ in 0..MAX_TRACED_COUNT {
+            let Some(key) = queue.pop_front() else { break };
+            let is_chain_start = |exporter: &VerifiedGuarantee| {
+                !may_be_descendant(exporter, anchor_slot)
+                    || history.rank_exporter(exporter, anchor_slot) == MAX_EXPORTER_RANK
+            };
+            let mut exporters = match self.survey_exporters(history, key, anchor_slot).await {
+                Exporters::Listed(listed) if !listed.iter().any(is_chain_start) => listed,
+                _ => {
+                    ancestry.exporters.push((key, BTreeSet::new()));
+                    continue;
+                }
+            };
+            let is_unlisted =
+                exporters.is_empty() && !self.0.values().any(|(each, _)| key.is_match(each));
+            if is_unlisted || exporters.len() > remaining_count {
+                ancestry.incomplete_keys.insert(key);
+            }
+            exporters.truncate(remaining_count);
+            remaining_count -= exporters.len();
+            for keys in fetch_certified_import_keys(history.client, &exporters).await {
+                if keys.is_empty() {
+                    ancestry.incomplete_keys.insert(key);
+                } else {
+                    queue.extend(keys.iter().filter(|&&each| visited.insert(each)));
+                    ancestry.exporters.push((key, keys));
+                }
+            }
+        }
+        ancestry.incomplete_keys.extend(queue);
+        ancestry
     }
 
     /// Follows exporters from `position`, and returns the last one, or the cycle that they form.
@@ -170,17 +236,34 @@ impl PendingPackages {
         exporters.filter(|&(_, position)| position != importer).collect()
     }
 
-    /// Returns the highest rank of a package with `root` that is not pending, was retained in
-    /// `anchor_slot`, and that more than a third of the validators hold or held, or else 0.
-    /// It retries until two thirds answer.
+    /// Returns the highest rank of a package that [`Self::survey_exporters`] finds, or else 0.
     async fn rank_exporters(
         &self,
         history: &History<'_>,
-        root: SegmentTreeRoot,
+        key: GuaranteeKey,
         anchor_slot: Slot,
     ) -> u8 {
-        let client = history.client;
-        let (parameters, key) = (client.parameters(), GuaranteeKey::SegmentsRoot(root));
+        let Exporters::Listed(mut exporters) =
+            self.survey_exporters(history, key, anchor_slot).await
+        else {
+            return MAX_EXPORTER_RANK;
+        };
+        let hashes = BTreeSet::from_iter(self.0.values().map(|(each, _)| each.package_hash()));
+        // One that imports from a pending package by hash is newer than that.
+        exporters
+            .retain(|each| each.report().sr_lookup.iter().all(|(hash, _)| !hashes.contains(hash)));
+        exporters.iter().map(|each| history.rank_exporter(each, anchor_slot)).max().unwrap_or(0)
+    }
+
+    /// Finds the packages of `key` that are not pending, were retained in `anchor_slot`, and that more
+    /// than a third of the validators hold or held. It retries until two thirds answer.
+    async fn survey_exporters(
+        &self,
+        history: &History<'_>,
+        key: GuaranteeKey,
+        anchor_slot: Slot,
+    ) -> Exporters {
+        let (client, parameters) = (history.client, history.client.parameters());
         // A guarantor's clock may still be in the previous slot.
         let first_slot = parameters.get_oldest_retained_anchor(anchor_slot.saturating_sub(1));
         let request = &SurveyRequest { key, after: ListPosition::from_slot(first_slot) };
@@ -196,6 +279,7 @@ impl PendingPackages {
             if positions.iter().any(is_earlier) {
                 return Ok((true, positions));
             }
+            let GuaranteeKey::SegmentsRoot(root) = key else { return Ok((false, positions)) };
             match client.call::<FindDeletedExporter>(peer, &root).await {
                 // An earlier release has kept no roots.
                 Err(RequestError::Refused(refusal)) if refusal.reason == Reason::Unsupported => {
@@ -211,9 +295,9 @@ impl PendingPackages {
                     client.recovery.ask_all(&epoch, MIN_STRAGGLER_WAIT, deadline, ask).await;
                 let replies = Vec::from_iter(replies.into_iter().flatten().flatten());
                 if replies.len() >= parameters.two_thirds()
-                    && let Ok(rank) = history.rank_replies(self, replies, anchor_slot).await
+                    && let Ok(exporters) = history.find_exporters(replies).await
                 {
-                    return rank;
+                    return exporters;
                 }
             }
             tracing::warn!("too few validators list the packages of {key}; retrying");
@@ -228,28 +312,21 @@ impl History<'_> {
     }
 
     /// Each of `replies` says whether a validator knows a deleted exporter or a finished one before
-    /// `anchor_slot`, and has the exporters that it holds.
-    async fn rank_replies(
+    /// the pending slot, and has the exporters that it holds.
+    async fn find_exporters(
         &self,
-        pending: &PendingPackages,
         replies: Vec<(bool, BTreeSet<ListPosition>)>,
-        anchor_slot: Slot,
-    ) -> Result<u8, Error> {
+    ) -> Result<Exporters, Error> {
         let threshold = self.client.parameters().confirmation_threshold();
         if replies.iter().filter(|(has_earlier, _)| *has_earlier).count() >= threshold {
-            return Ok(MAX_EXPORTER_RANK);
+            return Ok(Exporters::Earlier);
         }
         let mut holder_counts = BTreeMap::<_, usize>::new();
         for position in replies.into_iter().flat_map(|(_, positions)| positions) {
             *holder_counts.entry(position).or_default() += 1;
         }
         holder_counts.retain(|_, count| *count >= threshold);
-        let mut exporters = self.client.find_listed(holder_counts.into_keys().collect()).await?;
-        let hashes = BTreeSet::from_iter(pending.0.values().map(|(each, _)| each.package_hash()));
-        // One that imports from a pending package by hash is newer than that.
-        exporters
-            .retain(|each| each.report().sr_lookup.iter().all(|(hash, _)| !hashes.contains(hash)));
-        Ok(exporters.iter().map(|each| self.rank_exporter(each, anchor_slot)).max().unwrap_or(0))
+        self.client.find_listed(holder_counts.into_keys().collect()).await.map(Exporters::Listed)
     }
 
     /// Returns how surely `exporter` precedes the pending packages of `anchor_slot`, from 1 up. One of
@@ -261,12 +338,15 @@ impl History<'_> {
             return MAX_EXPORTER_RANK;
         }
         let is_same_slot = exporter.anchor_slot() == anchor_slot;
-        let may_be_descendant = is_same_slot && exporter.count_imports() > 0;
         MAX_EXPORTER_RANK
             - 2 * u8::from(is_selected)
             - u8::from(is_same_slot)
-            - u8::from(may_be_descendant)
+            - u8::from(may_be_descendant(exporter, anchor_slot))
     }
+}
+
+fn may_be_descendant(exporter: &VerifiedGuarantee, anchor_slot: Slot) -> bool {
+    exporter.anchor_slot() == anchor_slot && exporter.count_imports() > 0
 }
 
 /// Returns whether `key` names `guarantee`, and is not a root that it has itself imported.
@@ -279,6 +359,28 @@ fn is_origin(
     key.is_match(guarantee)
         && !import_keys.contains(&key)
         && !mappings.any(|&(_, root)| key == GuaranteeKey::SegmentsRoot(root))
+}
+
+/// Returns the import keys of each of `guarantees`. One that is not known to be certified gets none,
+/// since its package may never arrive.
+async fn fetch_certified_import_keys(
+    client: &Client,
+    guarantees: &[VerifiedGuarantee],
+) -> Vec<BTreeSet<GuaranteeKey>> {
+    let results = loop {
+        match client.check_certified(guarantees).boxed().await {
+            Ok(results) => break results,
+            Err(error) => tracing::warn!("{error}; retrying, since the exporters decide the order"),
+        }
+        sleep(client.parameters().slot_duration()).await;
+    };
+    let fetches = guarantees.iter().zip(results).map(|(guarantee, is_certified)| async move {
+        match is_certified {
+            Some(true) => fetch_import_keys(client, guarantee).await,
+            _ => BTreeSet::new(),
+        }
+    });
+    join_all(fetches).await
 }
 
 /// Returns the keys that the package of `guarantee` imports from. It retries until the package

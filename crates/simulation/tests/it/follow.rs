@@ -548,6 +548,93 @@ fn descendant_on_another_core_does_not_count_as_an_earlier_exporter() {
     });
 }
 
+/// Prepares a package for each core and state of `steps`. Each imports from the previous one: by hash if
+/// that has one of `states_by_hash`, and otherwise by root.
+fn prepare_chain(
+    cluster: &mut Cluster,
+    round: u8,
+    steps: &[(u16, u8)],
+    states_by_hash: &[u8],
+) -> Vec<Arc<TestPackage>> {
+    let (mut packages, mut parent) = (Vec::new(), None::<RootIdentifier>);
+    for &(core, state) in steps {
+        let work = PackageBuilder::publish(vec![round, state].into());
+        let package =
+            cluster.prepare(core, parent.into_iter().fold(work, |work, root| work.import(root, 0)));
+        parent = Some(match states_by_hash.contains(&state) {
+            true => package.hash().into(),
+            false => SegmentTreeRoot::from(package.exports.root()).into(),
+        });
+        packages.push(package);
+    }
+    packages
+}
+
+/// Requires that a follower of core 0 starts the slot of `expected` with it, within two slots.
+async fn assert_first_of_slot(cluster: &mut Cluster, expected: &TestPackage, round: u8) {
+    let filter = PackageFilter { cores: [0].into(), builder: None };
+    let cursor = Cursor::new(cluster.schedule.network(), filter, expected.signed.anchor_slot);
+    let deadline = Instant::now() + cluster.parameters().slot_duration() * 2;
+    let first = timeout_at(deadline, resume_from(cluster, &cursor).next_package()).await;
+    assert_eq!(first.unwrap().unwrap().package_hash(), expected.hash(), "round {round}");
+}
+
+#[test]
+fn cycle_starts_at_the_root_that_another_core_has_exported_first() {
+    run(async |cluster| {
+        let direct = [(1, 1), (1, 2), (0, 3), (0, 2), (1, 3)];
+        let indirect = [(1, 1), (1, 2), (0, 3), (0, 2), (2, 4), (1, 3)];
+        for round in 0..24 {
+            cluster.wait_for_slot(cluster.get_slot() + 2).await;
+            let packages = match round % 3 {
+                0 => prepare_chain(cluster, round, &direct, &[]),
+                1 => prepare_chain(cluster, round, &indirect, &[]),
+                _ => prepare_chain(cluster, round, &indirect, &[1, 4]),
+            };
+            for package in &packages {
+                certify(cluster, package).await;
+            }
+            assert_first_of_slot(cluster, &packages[2], round).await;
+        }
+    });
+}
+
+#[test]
+fn uncertified_exporter_of_another_core_is_not_fetched() {
+    run(async |cluster| {
+        let steps = [(1, 1), (1, 2), (0, 3), (0, 2), (1, 3)];
+        // The report hashes alone would put the importer first.
+        let (round, packages) = (0..=u8::MAX)
+            .map(|round| (round, prepare_chain(cluster, round, &steps, &[])))
+            .find(|(_, packages)| packages[3].report.hash() < packages[2].report.hash())
+            .unwrap();
+        for package in &packages[..4] {
+            certify(cluster, package).await;
+        }
+        // No validator has this package, but the surveys of its root list it.
+        let guarantee = sign_guarantee(cluster, packages[4].report.clone());
+        let (position, [signer, _]) = (ListPosition::from(&guarantee), cluster.get_pair(1));
+        let peer = FaultyPeer::start(cluster, signer);
+        peer.distribute(Route::Announcement, &[Forgery { guarantee, shards: None }]).await;
+        let report_hash = packages[2].report.hash();
+        for host in cluster.list_hosts() {
+            cluster.get_host(host).behavior.lock().rewrite =
+                Some(Box::new(move |context, message| {
+                    if context.kind == kind::SURVEY_KEY
+                        && let Ok(mut page) = codec::decode::<Vec<ListPosition>>(&message)
+                        && page.iter().any(|each| each.report_hash == report_hash)
+                    {
+                        page.push(position);
+                        page.sort();
+                        return Some(codec::encode(&page));
+                    }
+                    Some(message)
+                }));
+        }
+        assert_first_of_slot(cluster, &packages[2], round).await;
+    });
+}
+
 #[test]
 fn package_that_arrives_during_a_poll_does_not_count_as_an_earlier_exporter() {
     run(async |cluster| {
