@@ -24,4 +24,4 @@ A package that arrived three slots late was refused if its builder's next one ha
 
 **Cost.** Each punctual builder withholds one report per rotation from the unreserved part.
 
-**What remains.** If a builder has several late packages at once, all but one need the unreserved part, and wait for its backlog if they are anchored before the rotation. Keeping every reservation would let three idle builders hold 36 of 56 reports, and after the margin for shares the fourth would get under its two packages per slot. A new group cannot tell which earlier anchors a builder has used. Only a higher quota at the assurers removes the first limit. In the first slot of a rotation, a burst whose anchors are all two or more slots old is still limited to three (`four_late_packages_are_admitted_in_the_first_slot_of_a_rotation`).
+**What remains.** If a builder has several late packages at once, all but one need the unreserved part, and wait for its backlog if they are anchored before the rotation. Keeping every reservation would let three idle builders hold 36 of 56 reports, and after the margin for shares the fourth would get under its two packages per slot. A new group cannot tell which earlier anchors a builder has used. Only a higher quota at the assurers removes the first limit. In the first slot of a rotation, a burst whose anchors are all two or more slots old was still limited to three. `bug-burst-takes-late-reservation.md` replaces the first fix above, and admits four.

@@ -80,7 +80,10 @@ impl ReportBudget {
             return Some(Allocation::Reserved);
         }
         // The other two leads may be admitting as many at this moment, and this one must accept their shares.
-        let share_margin = if request.is_share { 0 } else { 2 * (self.led_count + 1) };
+        // Nothing is released in the first slot, so a burst of four needs its lead's third rounded up.
+        // If all three leads do that at once, each refuses one share, and a builder may have to retry.
+        let rounding = usize::from(self.current_slot == self.rotation.start);
+        let share_margin = if request.is_share { 0 } else { 2 * (self.led_count + 1) - rounding };
         // Anyone can repeat a package, so repetitions take at most half of the unreserved part.
         let repetition_margin = if request.is_repeated { self.repeated_count } else { 0 };
         (self.count_unreserved() > share_margin.max(repetition_margin))
@@ -147,14 +150,6 @@ impl ReportBudget {
         let anchors = self.get_reserved_anchors();
         // No package uses a slot before its anchor, which an earlier run may have used.
         let slot = request.anchor_slot.max(anchors.start);
-        // Nothing is released in the first slot, so a burst needs its builder's late reservation too.
-        let is_first_burst = self.current_slot == self.rotation.start
-            && self.inherited_count == 0
-            && self
-                .reserved_builders
-                .get(&slot)
-                .is_some_and(|used| used.contains(&request.builder));
-        let slot = if is_first_burst { anchors.start } else { slot };
         let is_unused = self.reserved_builders.get(&slot).is_none_or(|builders| {
             builders.len() < self.reservation_count && !builders.contains(&request.builder)
         });
@@ -247,13 +242,22 @@ mod tests {
         let share = build_share(0, 0);
         for (request, expected_count) in [
             (share, 1 + 8),
-            (BudgetRequest { is_share: false, ..share }, 1 + 2),
+            (BudgetRequest { is_share: false, ..share }, 1 + 3),
             (BudgetRequest { is_share: false, anchor_slot: 10, ..share }, 4),
             (BudgetRequest { is_repeated: true, anchor_slot: 9, ..share }, 4),
         ] {
             let mut budget = ReportBudget::new(ROTATION, 4, 0);
             assert_eq!(budget.count_admitted(request, 10), expected_count);
         }
+    }
+
+    #[test]
+    fn third_of_a_lead_is_rounded_down_after_the_first_slot() {
+        let mut budget = ReportBudget::new(ROTATION, 4, 4);
+        budget.advance_slot(11);
+        assert_eq!(budget.count_unreserved(), 8);
+        let request = BudgetRequest { is_share: false, ..build_share(0, 0) };
+        assert_eq!(budget.count_admitted(request, 11), 1 + 2);
     }
 
     #[test]

@@ -136,13 +136,12 @@ fn consecutive_delayed_packages_are_admitted_during_a_flood() {
     check_delayed_packages(4, 6);
 }
 
-#[test]
-#[should_panic(expected = "RateLimited")]
-fn four_late_packages_are_admitted_in_the_first_slot_of_a_rotation() {
+/// Submits packages of `package_count` earlier anchor slots in the first slot of a rotation.
+fn check_late_packages(package_count: usize, interval_slots: Slot) {
     run_with_builders(CORE_BUILDER_CAPACITY as u32, async |cluster, builders| {
         let (builder, mut packages) = (&builders[0], Vec::new());
-        for _ in 0..4 {
-            cluster.wait_slots(2).await;
+        for _ in 0..package_count {
+            cluster.wait_slots(interval_slots).await;
             packages.push(builder.prepare(cluster, 1_000, Duration::ZERO));
         }
         cluster.wait_for_rotation().await;
@@ -151,6 +150,54 @@ fn four_late_packages_are_admitted_in_the_first_slot_of_a_rotation() {
                 .await
                 .unwrap();
         }
+    });
+}
+
+#[test]
+fn four_late_packages_are_admitted_in_the_first_slot_of_a_rotation() {
+    check_late_packages(4, 2);
+}
+
+#[test]
+#[should_panic(expected = "RateLimited")]
+fn five_late_packages_are_admitted_in_the_first_slot_of_a_rotation() {
+    check_late_packages(5, 1);
+}
+
+#[test]
+fn late_package_is_admitted_after_a_burst_in_the_first_slot_of_a_rotation() {
+    for builder_count in [1, CORE_BUILDER_CAPACITY as u32] {
+        run_with_builders(builder_count, async |cluster, builders| {
+            cluster.wait_slots(ROTATION_SLOTS - 3).await;
+            let late_package = builders[0].prepare(cluster, 1_000, Duration::ZERO);
+            cluster.wait_for_rotation().await;
+            let lead = cluster.get_guarantors(0)[0];
+            assert_eq!(count_certified(cluster, &builders[..1], lead, 4).await, 4);
+            submit_to(&builders[0].client, lead, &late_package.signed).await.unwrap();
+        });
+    }
+}
+
+#[test]
+fn simultaneous_bursts_at_three_leads_need_at_most_one_retry() {
+    run_with_builders(CORE_BUILDER_CAPACITY as u32, async |cluster, builders| {
+        let (slot, mut submissions) = (cluster.get_slot(), Vec::new());
+        for (builder, lead) in builders.iter().zip(cluster.get_guarantors(0)) {
+            for _ in 0..4 {
+                submissions.push((builder, lead, builder.prepare(cluster, 1_000, Duration::ZERO)));
+            }
+        }
+        // Three packages are reserved, and the unreserved part has eight. A retry waits for its builder's
+        // backlog, which drains by one package in 1.5 slots.
+        for (submission_slot, min_count) in [(slot, 11), (slot + 2, 12)] {
+            cluster.wait_for_slot(submission_slot).await;
+            let results = submissions
+                .iter()
+                .map(|(builder, lead, package)| submit_to(&builder.client, *lead, &package.signed));
+            let certified_count = join_all(results).await.iter().flatten().count();
+            assert!(certified_count >= min_count, "{certified_count} in slot {submission_slot}");
+        }
+        assert_eq!(cluster.get_slot(), slot + 2);
     });
 }
 
