@@ -2,14 +2,14 @@
 
 use std::sync::Arc;
 
-use coreguard_protocol::Slot;
+use coreguard_protocol::{Reason, Slot};
 use coreguard_runtime::{Pool, release_free_memory, run_blocking};
-use coreguard_store::Store;
+use coreguard_store::{Key, Store, StoredRecord};
 use rand::Rng;
 use tokio::time::sleep;
 
-use super::{Synchronizer, parents::get_deletion_delay};
-use crate::chain::Chain;
+use super::{Catalog, Synchronizer, parents::get_deletion_delay};
+use crate::{chain::Chain, request::RequestError};
 
 /// Reads 10.7 TB, a full retention window at full load, in about 15 days.
 const MAX_SCRUB_BYTES_PER_SECOND: f64 = 8e6;
@@ -18,6 +18,20 @@ const MIN_SCRUB_CYCLE_SLOTS: u64 = 64;
 /// Some released pages are needed again, and each then costs a page fault.
 const MEMORY_RELEASE_INTERVAL_SLOTS: u64 = 16;
 const SCRUB_SAVE_INTERVAL_SLOTS: u64 = 16;
+
+impl Catalog {
+    /// Returns `record`, unless each report with its erasure root is anchored before `first_anchor`.
+    pub fn check_retained(
+        &self,
+        record: StoredRecord,
+        first_anchor: Slot,
+    ) -> Result<StoredRecord, RequestError> {
+        let key = Key::ErasureRoot(record.entry.erasure_root);
+        let is_retained = record.entry.anchor_slot >= first_anchor
+            || self.store.iterate_matches(key, first_anchor)?.next().is_some();
+        Ok(is_retained.then_some(record).ok_or(Reason::NotFound)?)
+    }
+}
 
 impl Synchronizer {
     pub(super) async fn maintain_store(self: Arc<Self>) {

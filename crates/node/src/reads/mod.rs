@@ -17,7 +17,7 @@ use std::sync::Arc;
 use self::limits::{Lane, Quota};
 use bytes::Bytes;
 use coreguard_network::TrafficClass;
-use coreguard_protocol::{Reason, messages::kind};
+use coreguard_protocol::{Reason, Slot, messages::kind};
 use coreguard_recovery::LocalSource;
 use coreguard_request::{Method, ReplyOf, format::Format};
 
@@ -130,6 +130,12 @@ impl<M: Method> Read<'_, M> {
     /// which a range may become synced.
     fn is_synced(&self) -> bool {
         self.reads.custody.is_synced()
+    }
+
+    /// Returns the oldest anchor slot whose shards are served. A client gets no deletable shard, however
+    /// long later entries keep its section. A validator does, since it repairs what its peers list.
+    fn get_first_served_anchor(&self) -> Slot {
+        if self.call.request.is_validator { 0 } else { self.reads.chain.get_deletable_anchor_end() }
     }
 
     /// See [`Quota::reserve_memory`].

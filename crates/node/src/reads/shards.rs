@@ -6,7 +6,10 @@ use bytes::Bytes;
 use coreguard_coding::{Shard, justify_bundle_shard, justify_segment_shards};
 use coreguard_protocol::{
     Reason, Slot, codec,
-    messages::{MAX_JUSTIFICATION_LEN, MAX_REQUESTED_SEGMENT_SHARDS, SegmentShardsRequest, kind},
+    messages::{
+        MAX_JUSTIFICATION_LEN, MAX_REQUESTED_SEGMENT_SHARDS, SegmentShardsRequest, ShardRequest,
+        kind,
+    },
 };
 use coreguard_request::{
     Method,
@@ -29,8 +32,11 @@ impl Reads {
     pub async fn serve_shard(&self, mut call: Call<'_, GetShard>) -> Result<(), RequestError> {
         let requested = call.receive().await?;
         let read = self.start_read(call);
-        let stored =
-            read.run_job(move |catalog| catalog.read_shard(&catalog.find_shard(requested)?));
+        let first_anchor = read.get_first_served_anchor();
+        let stored = read.run_job(move |catalog| {
+            catalog
+                .read_shard(&catalog.check_retained(catalog.find_shard(requested)?, first_anchor)?)
+        });
         let Shard { bundle_shard, segment_shards, justification } = match stored.await {
             Ok(stored) => stored.shard,
             Err(error) => {
@@ -60,7 +66,7 @@ impl Reads {
     ) -> Result<(), RequestError> {
         let requested = call.receive().await?;
         let mut read = self.start_read(call);
-        let record = read.run_job(move |catalog| catalog.find_shard(requested)).await?;
+        let record = read.find_shard(requested).await?;
         // The shard has one checksum, so it cannot be read in parts.
         read.queue_for_memory(record.get_bundle_shard_len()).await?;
         let stored = read.run_job(move |catalog| catalog.read_bundle_shard(&record));
@@ -90,12 +96,15 @@ impl Reads {
         read.queue_for_memory(shard_count * (code.segment_shard_len() + proof_len)).await?;
 
         let first_recent_anchor = self.chain.get_current_slot().saturating_sub(RECENT_SLOTS);
+        let first_anchor = read.get_first_served_anchor();
         let mut shards = Vec::new();
         for batch in parts.chunks(LOOKUPS_PER_JOB).map(<[_]>::to_vec) {
             let job = move |catalog: &Catalog| {
                 for (record, part) in
                     catalog.find_segment_shards(&batch, first_recent_anchor).into_iter().zip(&batch)
                 {
+                    let record =
+                        record.and_then(|found| catalog.check_retained(found, first_anchor));
                     append_shards(&mut shards, catalog, M::KIND, record, &part.segment_indices)?;
                 }
                 Ok(shards)
@@ -113,6 +122,17 @@ impl Reads {
 }
 
 impl<M: Method> Read<'_, M> {
+    pub(super) async fn find_shard(
+        &self,
+        shard: ShardRequest,
+    ) -> Result<StoredRecord, RequestError> {
+        let first_anchor = self.get_first_served_anchor();
+        self.run_job(move |catalog| {
+            catalog.check_retained(catalog.find_shard(shard)?, first_anchor)
+        })
+        .await
+    }
+
     /// Returns the justification of each index of `parts`. Any justification needs all of a record's
     /// segment shards read and hashed, so each record has one job, however many parts name it.
     async fn justify_parts(

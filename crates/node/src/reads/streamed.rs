@@ -19,7 +19,7 @@ impl<M: Method> Read<'_, M> {
         SegmentShardsRequest { shard, segment_indices }: SegmentShardsRequest,
         shard_len: usize,
     ) -> Result<(), RequestError> {
-        let record = self.run_job(move |catalog| catalog.find_shard(shard)).await?;
+        let record = self.find_shard(shard).await?;
         self.queue_for_memory(STREAM_MEMORY_BYTES).await?;
         let is_held: &[u8] = if M::KIND == kind::GET_HELD_SEGMENT_SHARDS { &[1] } else { &[] };
         self.call.request.begin_message(is_held.len() + segment_indices.len() * shard_len).await?;

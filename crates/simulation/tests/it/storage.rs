@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use coreguard_client::{Error, Source};
 use coreguard_protocol::{Reason, messages::kind};
-use coreguard_simulation::{Cluster, ClusterConfig, delay_current_job};
+use coreguard_simulation::{
+    Cluster, ClusterConfig, FaultyPeer, RepeatedKey, Route, delay_current_job,
+};
 use coreguard_store::{Fault, FaultKind};
 use tokio::time::{Instant, sleep};
 
@@ -152,6 +154,49 @@ fn data_expires_at_the_end_of_retention_and_not_before() {
         assert_expired(client.fetch_bundle(&guarantee, Source::Shards).await.unwrap_err());
         cluster.wait_slots(20).await;
         assert_eq!(count_records(cluster), [0; 6]);
+    });
+}
+
+/// A section spans 20 anchor slots with this retention.
+const LONG_RETENTION_SLOTS: u32 = 160;
+
+#[test]
+fn expired_package_is_refused_although_a_later_one_keeps_its_section() {
+    run_with(build_config(LONG_RETENTION_SLOTS), async |cluster| {
+        let (client, package) = (cluster.create_client(), prepare_small(cluster, 0));
+        let guarantee = certify(cluster, &package).await.guarantee().clone();
+        cluster.wait_slots(10).await;
+        let later = certify_small(cluster, 0).await;
+        let expiry_slot = cluster.parameters().get_expiry_slot(guarantee.anchor_slot());
+        cluster.wait_for_slot(expiry_slot - 1).await;
+        check_readable(cluster, &[package]).await;
+        cluster.wait_for_slot(expiry_slot + 3).await;
+        assert_eq!(count_records(cluster), [2; 6]);
+        let bundle_error = client.fetch_bundle(&guarantee, Source::Shards).await.err();
+        let segments_error = client.fetch_segments(&guarantee, &[0], Source::Shards).await.err();
+        for error in [bundle_error, segments_error] {
+            assert!(
+                matches!(error, Some(Error::Recovery(coreguard_recovery::Error::Expired { .. }))),
+                "the read of an expired package gave the error {error:?}"
+            );
+        }
+        check_readable(cluster, &[later]).await;
+    });
+}
+
+#[test]
+fn expired_report_does_not_hide_the_shards_of_a_later_one_with_its_erasure_root() {
+    run_with(build_config(LONG_RETENTION_SLOTS), async |cluster| {
+        let package = certify_small(cluster, 0).await;
+        cluster.wait_slots(10).await;
+        let (pair, slot) = (cluster.get_pair(1), cluster.get_slot());
+        let later = [cluster.forge(&package, RepeatedKey::ErasureRoot, pair, slot)];
+        let peer = FaultyPeer::start(cluster, pair[0]);
+        peer.distribute(Route::Push, &later).await;
+        let expiry_slot = cluster.parameters().get_expiry_slot(package.signed.anchor_slot);
+        cluster.wait_for_slot(expiry_slot + 3).await;
+        let client = cluster.create_client();
+        client.fetch_segments(&later[0].guarantee, &[0], Source::Shards).await.unwrap();
     });
 }
 
