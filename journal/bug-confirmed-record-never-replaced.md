@@ -10,4 +10,4 @@ An independent tester of the schedule's fixes found it with `schedule/confirmed_
 
 **Test.** `confirmed_record_yields_to_the_current_authority_and_validators`, with six and nine validators.
 
-**Cost.** One request per validator and slot, for up to 128 records. The current authority and two thirds of the validators together can now change a record.
+**Cost.** One request per validator and slot, for up to 128 records. The current authority and two thirds of the validators together can now change a record. `confirmed_record_never_changes` shows that as an expected failure. It cannot pass together with the repair: after such a restore, either one side's record changes or the validators stay split.

@@ -23,11 +23,11 @@ All runs used dev-profile binaries on one host with 32 CPUs, whose load average 
 
 **A damaged `identity`.** A bit flip hit that file just after a validator's start on an empty disk, before any section had a copy. The next start failed, as 5c6e8ca's code does too. Neither the store nor the check was changed, so this can recur. The later pass is no fix.
 
-**Seed 9301** ran once at 7d3ee95, beside other tests: 38 of the 41 profiles and upgrades passed. None of the three failures is diagnosed.
+**Seed 9301** ran once at 7d3ee95, beside other tests: 38 of the 41 profiles and upgrades passed. Its logs were not kept, so each failure was reproduced.
 
-- `upgrade` from 6912f48 failed one of 303 submissions. One guarantor had restarted after its anchor, and the other two kept refusing with `NoCosigner` for five slots.
-- `expiry` had one successful read from shards among 122 that it requires to be refused.
-- `liars-control` did not produce the false certified result that its check must catch, so that run does not show that the check can fail.
+- `upgrade` from 6912f48 failed one of 303 submissions. One guarantor had restarted after its anchor, and the other two kept refusing with `NoCosigner` for five slots. A [mixed group ended long uploads](bug-mixed-group-refuses-long-upload.md). One run with that fix passed.
+- `expiry` had one successful read from shards among 122 that it requires to be refused. [Later entries kept such a package's section](bug-expired-package-stays-readable.md). Five runs with that fix passed, four of them with further readers.
+- `liars-control` did not produce the false certified result that its check must catch, so that run does not show that the check can fail. Two of three repetitions failed too: the script submitted one package, and the two real validators shared a group and certified its true result. It now submits on every core, for up to five rounds, until mocks have signed a receipt. The same four checks must fail, and did in six of six runs.
 
 ## Simulation
 
