@@ -8,4 +8,4 @@ Found by an independent tester of the CLI, with `cli/follow_cursor_passes_unread
 
 **Test.** `unread_pipe_neither_moves_the_cursor_nor_blocks_signals`.
 
-**Cost and limits.** An exit waits for unread lines: see `bug-follow-repeats-after-sigterm.md`. Lines in the consumer's own buffer or in a socket count as read, so such a consumer saves the line's `cursor`. A line that a full disk has torn is not repaired.
+**Cost and limits.** An exit waits for unread lines: see `bug-follow-repeats-after-sigterm.md`. Lines in the consumer's own buffer or in a TCP socket count as read, so such a consumer saves the line's `cursor`. A line that a full disk has torn is not repaired.

@@ -1,5 +1,5 @@
-//! Saves the cursor of `follow` only behind the lines that have left the pipe of standard output.
-//! The kernel discards the others when the reader exits.
+//! Saves the cursor of `follow` only behind the lines that have left the pipe or Unix socket of
+//! standard output. The kernel discards the others when the reader exits.
 
 use std::{
     collections::VecDeque,
@@ -12,6 +12,8 @@ use rustix::{
     event::{PollFd, PollFlags, Timespec, poll},
     fs::{FileType, fstat},
     io::ioctl_fionread,
+    ioctl::{Getter, Opcode, ioctl},
+    net::{AddressFamily, sockopt::socket_domain},
 };
 
 use crate::{cursor_file::CursorFile, process::Cleanup};
@@ -25,30 +27,62 @@ const MAX_ATOMIC_LEN: usize = 4_096;
 /// A pipe of the default size takes this many bytes, however writes have fragmented its pages.
 const MIN_PIPE_CAPACITY: u64 = 28 << 10;
 
+/// What the kernel tells about the unread bytes of standard output.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum OutputKind {
+    /// Their count.
+    Pipe,
+    /// Only whether there are any, so one line is written at a time.
+    UnixSocket,
+    Other,
+}
+
 /// A cursor file, and the cursors that wait for the reader of standard output.
 pub struct Delivery {
     file: CursorFile,
-    is_pipe: bool,
+    output_kind: OutputKind,
     written_len: u64,
+    last_line_len: u64,
     /// Each cursor with the length of the output that precedes it.
     pending: VecDeque<(u64, String)>,
 }
 
 impl Delivery {
     pub fn new(file: CursorFile) -> Result<Self> {
-        let is_pipe = FileType::from_raw_mode(fstat(io::stdout())?.st_mode) == FileType::Fifo;
-        Ok(Self { file, is_pipe, written_len: 0, pending: VecDeque::new() })
+        let output_kind = match FileType::from_raw_mode(fstat(io::stdout())?.st_mode) {
+            FileType::Fifo => OutputKind::Pipe,
+            FileType::Socket if socket_domain(io::stdout())? == AddressFamily::UNIX => {
+                OutputKind::UnixSocket
+            }
+            _ => OutputKind::Other,
+        };
+        Ok(Self { file, output_kind, written_len: 0, last_line_len: 0, pending: VecDeque::new() })
+    }
+
+    /// Returns how many bytes the reader has not read. For a socket, it counts whole lines.
+    fn get_unread_len(&self) -> Result<u64> {
+        Ok(match self.output_kind {
+            OutputKind::Pipe => ioctl_fionread(io::stdout())?,
+            // A close sets the error before it discards the unread data, so the error is read last.
+            OutputKind::UnixSocket if has_queued_data()? || is_stdout_closed()? => {
+                self.last_line_len
+            }
+            _ => 0,
+        })
     }
 
     /// Waits until the pipe can take `line_len` bytes at once, or is empty. An exit during a blocked
-    /// write would leave a part of the line.
+    /// write would leave a part of the line. A socket must be empty.
     pub async fn wait_for_capacity(&mut self, line_len: usize) -> Result<()> {
         let mut delay = Duration::from_millis(1);
-        while self.is_pipe && line_len > MAX_ATOMIC_LEN && !is_stdout_closed()? {
-            let unread_len = ioctl_fionread(io::stdout())?;
-            if unread_len == 0 || unread_len + line_len as u64 <= MIN_PIPE_CAPACITY {
-                break;
+        let max_unread_len = match self.output_kind {
+            OutputKind::Pipe if line_len > MAX_ATOMIC_LEN => {
+                MIN_PIPE_CAPACITY.saturating_sub(line_len as u64)
             }
+            OutputKind::UnixSocket if line_len > 0 => 0,
+            _ => return Ok(()),
+        };
+        while self.get_unread_len()? > max_unread_len && !is_stdout_closed()? {
             tokio::time::sleep(delay).await;
             delay = POLL_INTERVAL.min(2 * delay);
             self.save_delivered()?;
@@ -61,6 +95,8 @@ impl Delivery {
         self.written_len += line_len as u64;
         if line_len == 0 {
             self.pending.pop_back();
+        } else {
+            self.last_line_len = line_len as u64;
         }
         self.pending.push_back((self.written_len, cursor));
         self.save_delivered()
@@ -68,8 +104,7 @@ impl Delivery {
 
     /// Saves the last cursor whose lines have all been read.
     pub fn save_delivered(&mut self) -> Result<()> {
-        let unread_len = if self.is_pipe { ioctl_fionread(io::stdout())? } else { 0 };
-        let read_len = self.written_len.saturating_sub(unread_len);
+        let read_len = self.written_len.saturating_sub(self.get_unread_len()?);
         let delivered_count = self.pending.partition_point(|(len, _)| *len <= read_len);
         match self.pending.drain(..delivered_count).next_back() {
             Some((_, cursor)) => self.file.save(&cursor).context("cannot write --cursor"),
@@ -88,7 +123,7 @@ impl Delivery {
             if is_closed || self.pending.is_empty() {
                 return Ok(());
             }
-            if mem::replace(&mut unread_len, ioctl_fionread(io::stdout())?) > unread_len {
+            if mem::replace(&mut unread_len, self.get_unread_len()?) > unread_len {
                 deadline = Instant::now() + READER_TIMEOUT;
             }
             ensure!(
@@ -101,7 +136,16 @@ impl Delivery {
     }
 }
 
-/// Returns whether standard output is a pipe without a reader.
+/// Returns whether the Unix socket of standard output has sent data that its peer has not read.
+#[allow(unsafe_code, reason = "rustix does not wrap SIOCOUTQ")]
+fn has_queued_data() -> Result<bool> {
+    const SIOCOUTQ: Opcode = libc::TIOCOUTQ as Opcode;
+    // SAFETY: SIOCOUTQ writes one `int` and reads nothing.
+    Ok(unsafe { ioctl(io::stdout(), Getter::<SIOCOUTQ, libc::c_int>::new()) }? > 0)
+}
+
+/// Returns whether standard output is a pipe without a reader, or a socket that its reader closed
+/// with unread data.
 fn is_stdout_closed() -> Result<bool> {
     let stdout = io::stdout();
     let mut descriptors = [PollFd::new(&stdout, PollFlags::empty())];

@@ -7,7 +7,7 @@ use coreguard_client::{
     Cause, Client, EventKind, PackageBuilder, SubmitError, SubmitEvent, SubmitOptions, Work,
 };
 use coreguard_protocol::{
-    CoreIndex, Reason, SigningKey, Slot, VerifiedReceipt, WorkPackageHash, hex::to_hex,
+    CoreIndex, Parameters, Reason, SigningKey, Slot, VerifiedReceipt, WorkPackageHash, hex::to_hex,
 };
 use coreguard_runtime::{Pool, run_blocking};
 use futures::{
@@ -42,6 +42,15 @@ struct SentPackage {
     core: CoreIndex,
     anchor_slot: Slot,
     is_guaranteed: bool,
+}
+
+impl SentPackage {
+    /// Returns whether a put in `slot` should submit this package again. An anchor in the future comes
+    /// from a clock that has been corrected since, and guarantors would refuse it until then.
+    fn is_resumable(&self, parameters: &Parameters, slot: Slot) -> bool {
+        let is_future = !self.is_guaranteed && self.anchor_slot > slot.saturating_add(1);
+        !is_future && slot < parameters.get_signing_window(self.anchor_slot).end
+    }
 }
 
 impl Publisher {
@@ -183,11 +192,11 @@ impl Publisher {
         }
     }
 
-    /// Removes the package of `id`, and forgets all whose signing window has ended.
+    /// Removes the package of `id`, and forgets all that cannot be resumed.
     fn take_undecided_package(&self, id: WorkPackageHash) -> Option<SentPackage> {
         let (parameters, slot) = (self.client.parameters(), self.client.get_current_slot());
         let mut packages = self.undecided_packages.lock();
-        packages.retain(|_, package| slot < parameters.get_signing_window(package.anchor_slot).end);
+        packages.retain(|_, package| package.is_resumable(parameters, slot));
         packages.remove(&id)
     }
 
@@ -263,6 +272,18 @@ fn convert_error(error: SubmitError) -> Failure {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn package_of_a_clock_that_was_ahead_is_not_resumed() {
+        let parameters = Parameters::new(6, Duration::ZERO);
+        let is_resumable = |anchor_slot, is_guaranteed| {
+            SentPackage { core: 0, anchor_slot, is_guaranteed }.is_resumable(&parameters, 100)
+        };
+        assert!(!is_resumable(700, false));
+        // Guarantors may have admitted these.
+        assert!(is_resumable(100, false) && is_resumable(101, false) && is_resumable(700, true));
+        assert!(!is_resumable(100 - parameters.window_slots(), true));
+    }
 
     #[test]
     fn refusal_by_the_schedule_is_not_an_outage() {

@@ -2,6 +2,7 @@
 
 use std::{
     io::{BufRead, BufReader, Read, Write},
+    os::{fd::OwnedFd, unix::net::UnixStream},
     thread,
     time::Duration,
 };
@@ -115,6 +116,35 @@ fn unread_pipe_neither_moves_the_cursor_nor_blocks_signals() {
 
     let package_hash = get_text(&submitted, "package_hash");
     stop_unread(&format!("fetch file {NETWORK} --package {package_hash} --output -"));
+}
+
+#[test]
+fn cursor_stays_before_the_lines_that_a_socket_discards() {
+    let workspace = Workspace::new();
+    let _devnet = workspace.start_devnet("--slot-ms 1000");
+    let submit_file = |len| {
+        workspace.generate_file("file", len);
+        let arguments = "--key net/builder.key --file file --receipt receipt --core 0";
+        workspace.run_json(&format!("submit {NETWORK} {arguments}"))["package_hash"].clone()
+    };
+    let expected_hashes = [1, 2, 3].map(submit_file);
+    let (reader, writer) = UnixStream::pair().unwrap();
+    let follow = format!("follow {NETWORK} --cursor cursor --json --core 0");
+    let process =
+        Process(workspace.build_command(&follow).stdout(OwnedFd::from(writer)).spawn().unwrap());
+    let line = BufReader::with_capacity(1, &reader).lines().next().unwrap().unwrap();
+    wait_until(|| ioctl_fionread(&reader).unwrap() > 0);
+    drop(reader);
+    assert!(process.stop(Signal::TERM));
+
+    // With these packages of a later slot, the next run prints two lines even after a skip.
+    thread::sleep(Duration::from_secs(1));
+    _ = [4, 5].map(submit_file);
+    let mut process = workspace.spawn_command(&follow);
+    let lines = BufReader::new(process.0.stdout.take().unwrap()).lines().map(Result::unwrap);
+    let parse_hash = |line: String| line.parse::<Value>().unwrap()["package_hash"].clone();
+    let hashes = Vec::from_iter(lines.take(2).chain([line]).map(parse_hash));
+    assert!(expected_hashes.iter().all(|hash| hashes.contains(hash)), "a package was skipped");
 }
 
 #[test]

@@ -69,8 +69,9 @@ impl Distributor {
         let (mut pushes, mut abort_handles) = (FuturesUnordered::new(), BTreeMap::new());
         let mut assurances = collector.subscribe();
         let is_finished = |set: &AssuranceSet| set.is_complete() && set.is_settled();
+        let mut awaits_relays = is_relayed;
         loop {
-            let (now, had_median) = (Instant::now(), plan.median_instant().is_some());
+            let now = Instant::now();
             let actions = plan.poll(
                 now,
                 &View {
@@ -79,7 +80,11 @@ impl Distributor {
                     load: &self.load,
                 },
             );
-            if is_relayed && !had_median && plan.median_instant().is_some() {
+            // The few relays of the own third may be slow or faulty in a network that is idle.
+            let is_half_assured =
+                collector.borrow().len() > usize::from(parameters.validator_count / 2);
+            if awaits_relays && (is_half_assured || plan.median_instant().is_some()) {
+                awaits_relays = false;
                 self.load.record_relay_time(now - start);
             }
             let (class, deadline) = match plan.quorum_instant() {

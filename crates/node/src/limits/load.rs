@@ -73,8 +73,9 @@ impl LoadMonitor {
         output
     }
 
-    /// Records the time in which half of this guarantor's relays answered for one package. A relay needs
-    /// four times an assurer's CPU time, so relays saturate while every other node's timers are punctual.
+    /// Records the time in which half of this guarantor's relays, or else half of all validators, answered
+    /// for one package. A relay needs four times an assurer's CPU time, so relays saturate while every
+    /// other node's timers are punctual.
     pub fn record_relay_time(&self, median_time: Duration) {
         let delay =
             median_time.saturating_sub(self.timing.healthy_relay_time) / RELAY_TIME_PER_DELAY;

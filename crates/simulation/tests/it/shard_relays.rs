@@ -194,6 +194,15 @@ fn slow_relays_limit_a_core_to_one_package_in_progress() {
     });
 }
 
+#[test]
+fn one_slow_relay_is_no_overload() {
+    run_with_relay(async |cluster, relay, package| {
+        cluster.stall_replies(relay, &[kind::RELAY_SHARDS]);
+        certify(cluster, &package).await;
+        assert_eq!(get_max_queueing_delay(cluster), Duration::ZERO);
+    });
+}
+
 fn get_max_queueing_delay(cluster: &Cluster) -> Duration {
     let statuses = cluster.list_hosts().filter_map(|host| cluster.get_host(host).get_status());
     statuses.map(|status| status.queueing_delay).max().expect("a host is running")
