@@ -48,6 +48,7 @@ mod program_input;
 mod read;
 mod receipts;
 mod record_comparison;
+mod retention;
 mod sampling;
 mod seals;
 mod status;

@@ -1,10 +1,10 @@
 //! One view of the whole network, from what each validator says about itself (CE 209, 230, 236, 248).
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, ops::Range, sync::Arc, time::Duration};
 
 use coreguard_protocol::{
     AuthorizerHash, CoreIndex, Epoch, EpochIndex, Group, MAX_CLOCK_SKEW, Slot, Tenure, ValIndex,
-    Validator, list_tenures,
+    Validator, list_tenures_since,
     messages::{CoreQueue, CustodyStatus, LotteryStatus, NodeStatus},
 };
 use coreguard_request::methods::{
@@ -18,7 +18,9 @@ use tokio::{
     time::{Instant, timeout},
 };
 
-use crate::{Client, Error, RequestError, client::REQUEST_TIMEOUT};
+use crate::{
+    Client, Error, RequestError, client::REQUEST_TIMEOUT, retention::select_stored_anchor,
+};
 
 /// How long a poll of all validators waits for the last third, at least: a handshake and a request
 /// across the world.
@@ -185,14 +187,28 @@ impl Client {
         let epoch = self.fetch_epochs_since(oldest_anchor).await?;
         let slot = self.get_current_slot();
         let announcements = &OnceCell::new();
-        let fetch = |index, _| self.fetch_full_status(epoch.get_validator(index), announcements);
+        let fetch = |index, peer| {
+            let validator = epoch.get_validator(index);
+            async move {
+                self.dial_validator(validator, announcements).await;
+                let (status, stored_anchor) = tokio::join!(
+                    biased;
+                    self.fetch_full_status(validator),
+                    self.fetch_stored_anchor(peer, slot),
+                );
+                Ok((status?, stored_anchor.ok()))
+            }
+        };
         let deadline = Instant::now() + REQUEST_TIMEOUT;
         let answers = self.recovery.ask_all(&epoch, MIN_STRAGGLER_WAIT, deadline, fetch);
-        let (answers, replaced_validators) =
-            tokio::join!(biased; answers, self.fetch_replaced_validators(slot, announcements));
+        let fetch_replaced = |slots| self.fetch_replaced_validators(slots, slot, announcements);
+        let (answers, mut replaced_validators) =
+            tokio::join!(biased; answers, fetch_replaced(oldest_anchor..slot));
+        let stored_anchors = answers.iter().flatten().flatten().filter_map(|(_, anchor)| *anchor);
+        let stored_anchor = select_stored_anchor(self.parameters(), stored_anchors.collect());
         let (validators, versions, disconnected_peers): (Vec<_>, _, _) = (answers.into_iter())
             .map(|answer| match answer.unwrap_or(Err(RequestError::Timeout)) {
-                Ok((status, version, disconnected)) => (Ok(status), version, disconnected),
+                Ok(((status, version, disconnected), _)) => (Ok(status), version, disconnected),
                 Err(error) => (Err(error), None, None),
             })
             .collect();
@@ -201,6 +217,12 @@ impl Client {
         let ahead_count = validators.iter().flatten().filter(is_ahead).count();
         if ahead_count >= self.parameters().confirmation_threshold() && self.sync_clock().await {
             return Box::pin(self.poll_network_status()).await;
+        }
+        // A jump of the network's time may have overtaken whole tenures.
+        if let Some(first_slot) = stored_anchor.filter(|&anchor| anchor < oldest_anchor) {
+            self.fetch_epochs_since(first_slot).await?;
+            replaced_validators.extend(fetch_replaced(first_slot..oldest_anchor).await);
+            replaced_validators.sort_by_key(|replaced| replaced.index);
         }
         Ok(NetworkStatus {
             slot,
@@ -213,9 +235,11 @@ impl Client {
         })
     }
 
-    /// Asks each earlier holder of each index in `slot` whether it may stop.
+    /// Asks each earlier holder of each index in `slot` whether it may stop, if the last slot of its
+    /// tenure is in `last_slots`.
     async fn fetch_replaced_validators(
         &self,
+        last_slots: Range<Slot>,
         slot: Slot,
         announcements: &OnceCell<()>,
     ) -> Vec<ReplacedValidator> {
@@ -234,8 +258,10 @@ impl Client {
             ReplacedValidator { index, tenure, is_reachable, may_stop: answer.unwrap_or(false) }
         };
         let requests = (0..self.parameters().validator_count).flat_map(|index| {
-            let tenures = list_tenures(&*self.schedule, index, slot).into_iter().skip(1);
-            tenures.map(move |tenure| fetch_answer(index, tenure))
+            let tenures = list_tenures_since(&*self.schedule, index, last_slots.start, slot);
+            (tenures.into_iter().skip(1))
+                .filter(move |tenure| tenure.end_slot <= last_slots.end)
+                .map(move |tenure| fetch_answer(index, tenure))
         });
         join_all(requests).await
     }
@@ -317,9 +343,7 @@ impl Client {
     async fn fetch_full_status(
         &self,
         validator: &Validator,
-        announcements: &OnceCell<()>,
     ) -> Result<(ValidatorStatus, Option<String>, Option<BTreeSet<ValIndex>>), RequestError> {
-        self.dial_validator(validator, announcements).await;
         let (status, custody, process, disconnected) = tokio::join!(
             biased;
             self.time_node_status(validator),

@@ -215,7 +215,7 @@ impl Server {
 
             GetNodeStatus: Anyone => self.serve_status,
             GetNetworkTime: Anyone => floor_keeper.serve_time,
-            GetRetentionTime: Validators => chain.serve_retention_time,
+            GetRetentionTime: Anyone => chain.serve_retention_time,
             GetCustodyStatus: Anyone => synchronizer.serve_status,
             CheckMayStop: Anyone => retirement.serve_may_stop,
             FinishHandover: Anyone => synchronizer.handle_handover_end,

@@ -5,7 +5,9 @@
 
 use std::sync::Arc;
 
-use coreguard_protocol::{Parameters, Roster, ValIndex, Validator, messages::CustodyStatus};
+use coreguard_protocol::{
+    ChainView, Parameters, Roster, Slot, ValIndex, Validator, messages::CustodyStatus,
+};
 use futures::future::join_all;
 
 use super::{Target, exchange::Answer};
@@ -32,7 +34,7 @@ impl Holders {
     /// Asks the validators of `answers` whether they have their shards.
     pub async fn fetch(client: &Client, answers: &[Answer]) -> Self {
         let (parameters, roster) = (client.parameters(), client.schedule.get_last_record().roster);
-        let oldest_anchor = parameters.get_oldest_retained_anchor(client.get_current_slot());
+        let oldest_anchor = fetch_oldest_anchor(client).await;
         let fetch_holder = |(index, &Validator { ed25519: key, .. }): (ValIndex, _)| async move {
             let first_slot = parameters.get_epoch_start(client.schedule.get_key_start(index));
             let is_successor = first_slot > oldest_anchor;
@@ -103,6 +105,21 @@ impl Holder {
     fn is_incomplete_successor(self) -> bool {
         matches!(self, Self::Incomplete | Self::Unreachable { is_successor: true })
     }
+}
+
+/// Returns the slot after which a key must have started to count as a successor.
+async fn fetch_oldest_anchor(client: &Client) -> Slot {
+    let (parameters, slot) = (client.parameters(), client.get_current_slot());
+    let oldest_anchor = parameters.get_oldest_retained_anchor(slot);
+    let may_be_overtaken = |index| {
+        let first_slot = parameters.get_epoch_start(client.schedule.get_key_start(index));
+        (1..=oldest_anchor).contains(&first_slot)
+    };
+    if !(0..parameters.validator_count).any(may_be_overtaken) {
+        return oldest_anchor;
+    }
+    let epoch = client.schedule.get_latest_epoch(parameters.get_epoch_index(slot));
+    client.poll_stored_anchor(&epoch, slot).await.unwrap_or(oldest_anchor)
 }
 
 /// Returns the indices whose keys differ between the rosters.

@@ -47,7 +47,7 @@ impl Synchronizer {
         loop {
             let mut pause = self.chain.parameters().slot_duration() / ROUNDS_PER_SLOT;
             let mut copied_count = 0;
-            for tenure in self.list_predecessors_since(self.get_first_repaired_anchor()) {
+            for tenure in self.list_storing_predecessors() {
                 let (peer, anchor_end) = (tenure.holder.to_peer(), self.get_handover_end(&tenure));
                 // The empty request keeps a holder that is down from claiming shards.
                 if !self.inventory.has_missing_before(anchor_end)
@@ -98,6 +98,11 @@ impl Synchronizer {
     /// Returns the other keys that held this validator's index during retention, newest first.
     pub(super) fn list_predecessors(&self) -> Vec<Tenure> {
         self.list_predecessors_since(self.get_oldest_anchor())
+    }
+
+    /// As [`Self::list_predecessors`], with the tenures that a jump of the network's time has overtaken.
+    pub(super) fn list_storing_predecessors(&self) -> Vec<Tenure> {
+        self.list_predecessors_since(self.get_first_repaired_anchor())
     }
 
     fn list_predecessors_since(&self, first_slot: Slot) -> Vec<Tenure> {

@@ -113,10 +113,7 @@ impl State {
         Summary {
             missing_count: self.total_count.saturating_sub(expired_count + unrecoverable_count),
             unrecoverable_count,
-            first_missing_anchor: find_first_anchor(
-                oldest_anchor,
-                Verdict::is_proven_unrecoverable,
-            ),
+            first_missing_anchor: find_first_anchor(0, Verdict::is_proven_unrecoverable),
             first_handover_anchor: find_first_anchor(0, Verdict::rules_out_handover),
         }
     }
@@ -170,13 +167,18 @@ impl Synchronizer {
         };
         let unsynced_end = summary.map_or(Slot::MAX, |_| synced_start).min(slot.saturating_add(1));
         let summary = summary.unwrap_or_default();
-        let first_incomplete = (unsure_slots.first().into_iter().copied())
-            .fold(settled_end.min(summary.first_missing_anchor), Slot::min);
+        let first_undecided =
+            unsure_slots.first().into_iter().copied().fold(settled_end, Slot::min);
+        // Without a confirmed time, no slot is known to have been skipped.
+        let first_incomplete = first_undecided
+            .max(self.chain.get_expired_anchor_end())
+            .min(summary.first_missing_anchor);
+        let skipped_slots = self.custody.get_unanswered_slots();
         CustodyStatus {
-            complete_anchor_end: first_incomplete.max(oldest_anchor),
+            complete_anchor_end: skipped_slots.clone().take(1).fold(first_incomplete, Slot::min),
             unsynced_slot_count: unsynced_end.saturating_sub(oldest_anchor)
                 + unsure_slots.range(unsynced_end..).count() as Slot
-                + self.count_skipped_slots(),
+                + skipped_slots.len() as Slot,
             missing_shard_count: summary.missing_count as u64,
             unrecoverable_shard_count: summary.unrecoverable_count as u64,
             is_disk_failing: self.custody.catalog.get_stats().is_failing,

@@ -29,7 +29,7 @@ use parking_lot::Mutex;
 use tokio::{sync::Notify, time::sleep};
 
 use super::{
-    Origin, Synchronizer, admission::COPY_BATCH_SIZE, progress::load_state,
+    Custody, Origin, Synchronizer, admission::COPY_BATCH_SIZE, progress::load_state,
     revision::CONCURRENT_QUERY_COUNT, seals::Closure,
 };
 use crate::{chain::Peers, request::RequestError};
@@ -87,37 +87,11 @@ struct Step {
     decided_end: Slot,
 }
 
-impl Synchronizer {
-    /// Adds the slots that have expired undecided to the pending ones, and saves those.
-    pub(super) async fn record_skipped_slots(self: Arc<Self>) {
-        let mut saved = self.custody.skipped_slots.state.lock().pending.clone();
-        loop {
-            self.chain.agreement.wait_for_expiry_time().await;
-            let pending = self.update_skipped_slots();
-            let slot = self.chain.get_current_slot();
-            if pending.is_empty()
-                && self.custody.progress.get_first_synced_anchor(slot) == 0
-                && !self.custody.seals.has_unsure(0..Slot::MAX)
-                && self.custody.catalog.check_index().is_ok()
-            {
-                self.chain.drop_unused_mark(self.custody.catalog.store.get_anchor_slots());
-            }
-            if pending != saved {
-                let files = self.custody.catalog.store.files().clone();
-                let value = codec::encode(&(pending.start, pending.end));
-                let save = move || files.write_state(SKIPPED_STATE, &value);
-                if run_blocking(Pool::Background, save).await.is_ok() {
-                    saved = pending;
-                }
-            }
-            sleep(self.chain.parameters().slot_duration()).await;
-        }
-    }
-
+impl Custody {
     /// Returns the pending slots.
     fn update_skipped_slots(&self) -> Range<Slot> {
-        let state = &mut *self.custody.skipped_slots.state.lock();
-        let first_undecided = get_first_undecided(&self.custody.seals.get_closure());
+        let state = &mut *self.skipped_slots.state.lock();
+        let first_undecided = get_first_undecided(&self.seals.get_closure());
         let is_confirmed = self.chain.agreement.get_expiry_time().is_some();
         let expired_end = self.chain.get_expired_anchor_end();
         // Without a confirmed time, a closure that has advanced may still have skipped slots.
@@ -137,16 +111,44 @@ impl Synchronizer {
             }
             state.pending = state.pending.start.min(start)..state.pending.end.max(expired_end);
             state.answered_end = state.answered_end.min(start);
-            self.custody.skipped_slots.slots_added.notify_one();
+            self.skipped_slots.slots_added.notify_one();
         }
         state.pending.clone()
     }
 
-    /// Returns the number of undeletable, skipped slots for which two thirds have yet to answer.
-    pub(super) fn count_skipped_slots(&self) -> Slot {
+    /// Returns the undeletable, skipped slots for which two thirds have yet to answer.
+    pub fn get_unanswered_slots(&self) -> Range<Slot> {
         let end = self.update_skipped_slots().end;
-        let start = self.custody.skipped_slots.state.lock().answered_end;
-        end.saturating_sub(start.max(self.chain.get_deletable_anchor_end()))
+        let start = self.skipped_slots.state.lock().answered_end;
+        start.max(self.chain.get_deletable_anchor_end())..end
+    }
+}
+
+impl Synchronizer {
+    /// Adds the slots that have expired undecided to the pending ones, and saves those.
+    pub(super) async fn record_skipped_slots(self: Arc<Self>) {
+        let mut saved = self.custody.skipped_slots.state.lock().pending.clone();
+        loop {
+            self.chain.agreement.wait_for_expiry_time().await;
+            let pending = self.custody.update_skipped_slots();
+            let slot = self.chain.get_current_slot();
+            if pending.is_empty()
+                && self.custody.progress.get_first_synced_anchor(slot) == 0
+                && !self.custody.seals.has_unsure(0..Slot::MAX)
+                && self.custody.catalog.check_index().is_ok()
+            {
+                self.chain.drop_unused_mark(self.custody.catalog.store.get_anchor_slots());
+            }
+            if pending != saved {
+                let files = self.custody.catalog.store.files().clone();
+                let value = codec::encode(&(pending.start, pending.end));
+                let save = move || files.write_state(SKIPPED_STATE, &value);
+                if run_blocking(Pool::Background, save).await.is_ok() {
+                    saved = pending;
+                }
+            }
+            sleep(self.chain.parameters().slot_duration()).await;
+        }
     }
 
     pub(super) async fn copy_overtaken_reports(self: Arc<Self>) {

@@ -13,7 +13,7 @@ use std::{
 };
 
 use coreguard_protocol::{
-    PeerDetails, Slot, ValIndex, VerifiedGuarantee, list_tenures,
+    PeerDetails, Slot, ValIndex, VerifiedGuarantee, list_tenures_since,
     messages::{ListPosition, MAX_REQUESTED_POSITIONS},
 };
 use coreguard_request::methods::CheckShards;
@@ -261,7 +261,10 @@ impl Synchronizer {
         slot: Slot,
     ) -> Vec<Presence> {
         let mut presences = vec![Presence::No; positions.len()];
-        let tenures = list_tenures(&*self.chain, validator, slot);
+        // A jump of the network's time may have overtaken `positions` and the tenures of their holders.
+        let first_slot = (positions.iter().map(|position| position.anchor_slot))
+            .fold(self.chain.parameters().get_oldest_retained_anchor(slot), Slot::min);
+        let tenures = list_tenures_since(&*self.chain, validator, first_slot, slot);
         for tenure in &tenures {
             if tenure.holder.ed25519 == self.chain.own_key {
                 continue;

@@ -62,7 +62,7 @@ impl Synchronizer {
         mut call: Call<'_, FinishHandover>,
     ) -> Result<(), RequestError> {
         let inherited = call.receive().await?;
-        let retained = Vec::from_iter(self.list_predecessors().iter().map(Tenure::get_id));
+        let retained = Vec::from_iter(self.list_storing_predecessors().iter().map(Tenure::get_id));
         let is_caller = |tenure: &TenureId| tenure.key == call.request.peer.0;
         let index = retained.iter().position(is_caller).ok_or(Reason::Forbidden)?;
         // A restart would need the caller's seal again.
@@ -100,7 +100,7 @@ impl Synchronizer {
     /// Returns the end of the tenure of `lost_predecessor`, or 0 if that is no predecessor.
     pub(super) fn get_lost_end(&self) -> Slot {
         let Some(key) = self.settings.lost_predecessor else { return 0 };
-        let mut tenures = self.list_predecessors().into_iter();
+        let mut tenures = self.list_storing_predecessors().into_iter();
         tenures.find(|tenure| tenure.holder.ed25519 == key).map_or(0, |tenure| tenure.end_slot)
     }
 

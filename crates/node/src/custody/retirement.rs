@@ -9,7 +9,7 @@ use std::{collections::BTreeSet, ops::Range, sync::Arc, time::Duration};
 
 use coreguard_network::TrafficClass;
 use coreguard_protocol::{
-    ChainView, Parameters, Reason, Slot, ValIndex, Validator, list_tenures,
+    ChainView, Parameters, Reason, Slot, ValIndex, Validator, list_tenures_since,
     messages::{
         HandoverReply, HandoverStatement, ListPosition, MAX_REQUESTED_POSITIONS, SealScope,
     },
@@ -309,9 +309,10 @@ impl Retirement {
         let chain = &*self.chain;
         // A clock that is ahead would end that epoch and the retention of a tenure early.
         let slot = chain.parameters().get_slot(chain.agreement.get_expiry_time()?);
+        let first_slot = chain.get_deletable_anchor_end();
         let successors =
             Vec::from_iter((0..chain.parameters().validator_count).filter_map(|index| {
-                let tenures = list_tenures(chain, index, slot);
+                let tenures = list_tenures_since(chain, index, first_slot, slot);
                 let own_tenure =
                     tenures.iter().find(|tenure| tenure.holder.ed25519 == chain.own_key)?;
                 Some(Successor {

@@ -56,7 +56,11 @@ fn run_with_operator(scenario: impl AsyncFnOnce(&mut Cluster, Operator)) {
 }
 
 fn run_with_validators(count: ValIndex, scenario: impl AsyncFnOnce(&mut Cluster, Operator)) {
-    run_with(ClusterConfig { epoch_count: 2, ..ClusterConfig::new(1, count) }, async |cluster| {
+    run_with_config(ClusterConfig::new(1, count), scenario);
+}
+
+fn run_with_config(config: ClusterConfig, scenario: impl AsyncFnOnce(&mut Cluster, Operator)) {
+    run_with(ClusterConfig { epoch_count: 2, ..config }, async |cluster| {
         let builder = to_hex(&get_builder_key().public());
         let rollups = format!("[[rollups]]\nbuilder = '{builder}'\ncores = [0, 1]");
         let text = format!("programs = ['compute', 'publish']\nvalidators = []\n{rollups}");
@@ -254,6 +258,30 @@ fn replacement_waits_until_the_previous_successor_has_its_shards() {
             assert_eq!(cluster.has_shards(successor, &packages), !is_forced);
         });
     }
+}
+
+#[test]
+fn replacement_waits_for_a_successor_whose_start_a_jump_has_overtaken() {
+    let mut config = ClusterConfig::new(1, 6);
+    config.parameters.retention_slots = 300;
+    run_with_config(config, async |cluster, mut operator| {
+        certify_small(cluster, 0).await;
+        let successor = start_successor(cluster, &mut operator.state, 0).await;
+        cluster.isolate(&[successor]);
+        run_authority_each_epoch(cluster, &operator, 5).await;
+        cluster.set_clocks_ahead(600);
+        run_authority_each_epoch(cluster, &operator, 2).await;
+        start_successor(cluster, &mut operator.state, 1).await;
+        cluster.isolate(&[successor]);
+        run_authority_each_epoch(cluster, &operator, 4).await;
+        let validators = &cluster.schedule.get_last_record().roster.validators;
+        assert_eq!(validators[0], operator.state.validators[0]);
+        assert_ne!(validators[1], operator.state.validators[1]);
+
+        cluster.isolate(&[]);
+        run_authority_each_epoch(cluster, &operator, 4).await;
+        assert_eq!(cluster.schedule.get_last_record().roster.validators, operator.state.validators);
+    });
 }
 
 #[test]

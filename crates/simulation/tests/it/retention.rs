@@ -306,7 +306,6 @@ fn overtaken_package_is_listed() {
 }
 
 #[test]
-#[should_panic(expected = "the status omits the predecessor")]
 fn status_names_a_predecessor_whose_handover_a_jump_has_interrupted() {
     run_with(build_long_config(2), async |cluster| {
         cluster.replace_validator(0, 10_000);
@@ -314,6 +313,49 @@ fn status_names_a_predecessor_whose_handover_a_jump_has_interrupted() {
         certify_and_jump(cluster, JUMP_SLOTS).await;
         let status = cluster.create_client().fetch_network_status().await.unwrap();
         assert_eq!(status.replaced_validators.len(), 1, "the status omits the predecessor");
+    });
+}
+
+#[test]
+fn predecessor_whose_tenure_a_jump_has_overtaken_may_stop_only_after_its_handover() {
+    run_with(build_long_config(2), async |cluster| {
+        let successor = cluster.replace_validator(0, 10_000);
+        cluster.publish_schedule().await;
+        let packages = certify_and_jump(cluster, JUMP_SLOTS).await;
+        let client = cluster.create_client();
+        let fetch_may_stop = async || {
+            let status = client.fetch_network_status().await.unwrap();
+            Vec::from_iter(status.replaced_validators.iter().map(|replaced| replaced.may_stop))
+        };
+        assert_eq!(fetch_may_stop().await, [false]);
+        cluster.restart([successor]).await;
+        wait_for_shards(cluster, successor, &packages, 30).await;
+        assert_eq!(fetch_may_stop().await, [true]);
+        cluster.wait_slots(LONG_RETENTION_SLOTS + 20).await;
+        assert_eq!(fetch_may_stop().await, [false; 0]);
+    });
+}
+
+#[test]
+fn successor_waits_for_a_stopped_predecessor_whose_tenure_a_jump_has_overtaken() {
+    run_with(build_long_config(2), async |cluster| {
+        let successor = cluster.replace_validator(2, 10_000);
+        cluster.publish_schedule().await;
+        let packages = certify_and_jump(cluster, JUMP_SLOTS).await;
+        let is_complete = |cluster: &Cluster| {
+            let custody = cluster.get_host(successor).get_status().unwrap().custody;
+            custody.is_complete_before(packages[0].signed.anchor_slot + 1)
+        };
+        // The restart empties the signers' caches. Hosts 2, 4 and 5 remain as exactly R holders.
+        cluster.kill([2]);
+        cluster.restart([0, 1, 3, 4, 5]).await;
+        [0, 1, 3].into_iter().for_each(|host| cluster.damage_shard(host, &packages[0]));
+        cluster.restart([successor]).await;
+        cluster.wait_slots(50).await;
+        assert!(!is_complete(cluster));
+        cluster.restart([2]).await;
+        wait_for_shards(cluster, successor, &packages, 4).await;
+        assert!(cluster.wait_until(2, is_complete).await);
     });
 }
 

@@ -45,6 +45,7 @@ impl Target {
         vec![match stream_kind {
             kind::GET_NODE_STATUS
             | kind::GET_NETWORK_TIME
+            | kind::GET_RETENTION_TIME
             | kind::GET_CUSTODY_STATUS
             | kind::CHECK_MAY_STOP
             | kind::GET_FORMER_HOLDERS
