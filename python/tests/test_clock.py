@@ -5,6 +5,7 @@ import time
 from dataclasses import replace
 from pathlib import Path
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import pytest
 from harness import Deployment, assert_idle_until, start_devnet
@@ -19,6 +20,7 @@ from coreguard import (
     UnavailableError,
 )
 from coreguard.codec import encode_int
+from coreguard.listing import list_packages
 from coreguard.network import get_monotonic_ms, get_time_ms
 
 
@@ -58,6 +60,14 @@ async def test_clock_ahead_by_more_than_retention_skips_no_package(
             assert [each.guarantee.report for each in await client.list_packages(0)] == [report]
             follower = client.follow_packages(Cursor.create(devnet.network, [0]))
             assert (await anext(follower)).report == report
+
+
+async def test_package_that_the_floors_have_overtaken_is_listed(
+    client: Client, receipt: Receipt, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("coreguard.listing.fetch_confirmed_slot", AsyncMock(return_value=10**9))
+    listed = await list_packages(client._peers, receipt.report.core, range(10**8))
+    assert (receipt.report, True) in [(each.guarantee.report, each.is_certified) for each in listed]
 
 
 async def test_clocks_of_the_client_and_most_of_the_validators_ahead_skip_no_package(

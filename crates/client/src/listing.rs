@@ -27,6 +27,7 @@ const RETRY_DIVISOR: usize = 8;
 const MIN_CONTINUED_REPLY_LEN: usize = 1 << 19;
 
 /// A merge of several validators' listings of one core.
+#[derive(Clone, Copy)]
 pub(crate) struct Listing<'a> {
     pub client: &'a Client,
     pub core: CoreIndex,
@@ -136,9 +137,16 @@ impl Client {
     ) -> Result<Vec<VerifiedGuarantee>, Error> {
         self.sync_clock().await;
         self.check_core(core)?;
-        let mut first_slot = self.find_first_retained_anchor(anchor_slots.start).await?;
+        let (overtaken_ranges, mut first_slot) =
+            self.find_listed_anchors(anchor_slots.clone()).await?;
         let (parameters, slot) = (self.parameters(), self.recovery.get_retention_slot());
         let (settled_end, mut guarantees) = (parameters.get_settled_anchor_end(slot), Vec::new());
+        let listing =
+            Listing { client: self, core, max_lister_count: usize::MAX, is_known: &|_| false };
+        // The seal of an expired slot does not show whether its validator has compared that slot.
+        for range in overtaken_ranges {
+            guarantees.extend(listing.run(&*self.fetch_confirmed_epoch().await?, range).await?);
+        }
         loop {
             let settled_slots = first_slot..settled_end.min(anchor_slots.end);
             let scope = SealScope::new(parameters, settled_slots, [core].into());
@@ -150,11 +158,52 @@ impl Client {
                 break;
             }
         }
-        let listing =
-            Listing { client: self, core, max_lister_count: usize::MAX, is_known: &|_| false };
         let epoch = self.fetch_confirmed_epoch().await?;
         guarantees.extend(listing.run(&epoch, first_slot..anchor_slots.end).await?);
         Ok(guarantees)
+    }
+
+    /// Returns the parts of `anchor_slots` that a listing covers: ascending ranges with the packages
+    /// that a jump of the network's time has overtaken, and [`Self::find_first_retained_anchor`].
+    pub async fn find_listed_anchors(
+        &self,
+        anchor_slots: Range<Slot>,
+    ) -> Result<(Vec<Range<Slot>>, Slot), Error> {
+        let first_retained = self.find_first_retained_anchor(anchor_slots.start).await?;
+        let (end_slot, mut ranges) = (first_retained.min(anchor_slots.end), Vec::new());
+        if anchor_slots.start >= end_slot {
+            return Ok((ranges, first_retained));
+        }
+        let (epoch, slot) =
+            (self.fetch_confirmed_epoch().await?, self.recovery.get_retention_slot());
+        let mut first_slot =
+            Box::pin(self.poll_stored_anchor(&epoch, slot)).await?.max(anchor_slots.start);
+        let mut max_len = self.parameters().get_expiry_slot(0);
+        while first_slot < end_slot {
+            // The slots that a jump leaves out are empty, and may be millions.
+            if end_slot - first_slot > max_len {
+                first_slot = Box::pin(self.skip_empty_slots(&epoch, first_slot..end_slot)).await?;
+            }
+            let range = first_slot..first_slot.saturating_add(max_len).min(end_slot);
+            // Doubling bounds the number of ranges that invented entries can cause.
+            (first_slot, max_len) = (range.end, max_len.saturating_mul(2));
+            ranges.extend((!range.is_empty()).then_some(range));
+        }
+        Ok((ranges, first_retained))
+    }
+
+    /// Returns the first of `anchor_slots` in which any of two thirds lists a report, or else their end.
+    async fn skip_empty_slots(
+        &self,
+        epoch: &Epoch,
+        anchor_slots: Range<Slot>,
+    ) -> Result<Slot, Error> {
+        let Range { start: first_slot, end: end_slot } = anchor_slots;
+        let request = ListRequest { first_slot, end_slot, core: None, after: None };
+        let (listers, page_count) = (self.shuffle_validators(), self.parameters().two_thirds());
+        let pages = self.fetch_pages(epoch, &listers, page_count, request).await?;
+        let first_positions = pages.iter().filter_map(|(_, page)| page.first());
+        Ok(first_positions.min().map_or(end_slot, |position| position.anchor_slot))
     }
 
     /// Returns what the last known validators list, after [`Self::list_guarantees`] has failed with

@@ -214,9 +214,10 @@ impl Backend {
         let (client, Some(guarantee)) = (self.get_client().await?, state.get_guarantee()) else {
             return Ok(state);
         };
-        if client.find_first_retained_anchor(guarantee.anchor_slot()).await?
-            > guarantee.anchor_slot()
-        {
+        let slot = guarantee.anchor_slot();
+        let (overtaken_ranges, first_retained) =
+            client.find_listed_anchors(slot..slot.saturating_add(1)).await?;
+        if first_retained > slot && overtaken_ranges.is_empty() {
             return Ok(PackageState::Unknown);
         }
         // Without proof of its exclusion, the package is still guaranteed.

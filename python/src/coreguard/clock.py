@@ -3,6 +3,7 @@
 Slots never repeat, so the network stays ahead of a time source that was once ahead itself.
 """
 
+import asyncio
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import aclosing, suppress
 from typing import Concatenate, ParamSpec, TypeVar
@@ -20,6 +21,11 @@ T = TypeVar("T")
 # The poll ends once the floors that are not ahead outnumber the others by this many.
 _DECISIVE_MARGIN = 3
 _NETWORK_TIME_SIZE = 16
+_RETENTION_TIME_SIZE = 9
+# Even without a jump, a running time lags by this fraction of retention, and by a few slots.
+_USUAL_LAG_DIVISOR = 1_000
+_USUAL_LAG_SLOTS = 4
+_STRAGGLER_TIMEOUT_SECS = 0.5
 
 
 async def sync_clock(peers: Peers) -> bool:
@@ -106,6 +112,45 @@ async def fetch_confirmed_slot(peers: Peers, *, needs_quorum: bool = False) -> i
         if parameters.get_slot(get_confirmed_time_ms() + MAX_CLOCK_SKEW_MS) >= slot:
             return slot
     raise UnavailableError(f"{len(offsets_ms)} validators answer, expected {parameters.quorum}")
+
+
+async def fetch_first_stored_slot(peers: Peers, current_slot: int) -> int:
+    """Returns the first anchor slot that is retained by the validators' running times (CE 228).
+
+    They keep the packages that a jump of the network's time has overtaken. More than a third have
+    outlasted every earlier slot, so faulty validators can hide none.
+    """
+    parameters, validators = peers.network.parameters, await fetch_confirmed_validators(peers)
+    usual_lag = parameters.retention_slots // _USUAL_LAG_DIVISOR + _USUAL_LAG_SLOTS
+
+    async def request_slot(connection: Connection, _: Validator) -> int:
+        try:
+            [reply] = await connection.send_request(228, [], 1, _RETENTION_TIME_SIZE)
+        except RefusedError as error:
+            if error.reason != Reason.UNSUPPORTED:
+                raise
+            # An earlier release deletes by the network's time.
+            return current_slot
+        # A validator without a time deletes nothing.
+        time_ms = decode_exact(reply, lambda each: each.read_int(8) if each.read_tag(2) else 0)
+        slot = parameters.get_slot(time_ms + MAX_CLOCK_SKEW_MS)
+        return slot if current_slot - slot > usual_lag else current_slot
+
+    slots, required_count = list[int](), parameters.max_faulty_count + 1
+    with suppress(TimeoutError):
+        async with (
+            asyncio.timeout(None) as timeout,
+            aclosing(peers.poll_pooled(validators, request_slot)) as replies,
+        ):
+            async for slot in replies:
+                slots.append(slot)
+                if slots.count(current_slot) == required_count:
+                    break
+                if len(slots) >= parameters.validator_count - parameters.max_faulty_count:
+                    timeout.reschedule(asyncio.get_running_loop().time() + _STRAGGLER_TIMEOUT_SECS)
+    if len(slots) < required_count:
+        raise UnavailableError(f"{len(slots)} validators answer, expected {required_count}")
+    return parameters.get_first_retained_slot(sorted(slots)[-required_count])
 
 
 async def check_retention(peers: Peers, anchor_slot: int) -> None:

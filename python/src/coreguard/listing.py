@@ -8,7 +8,7 @@ from dataclasses import dataclass
 from functools import partial
 from itertools import compress, pairwise
 
-from .clock import fetch_confirmed_slot
+from .clock import fetch_confirmed_slot, fetch_first_stored_slot
 from .codec import Reader, decode_exact, encode_int, encode_option
 from .errors import CoreguardError, IncompleteListingError, InvalidDataError, UnavailableError
 from .hedging import cancel_tasks, run_hedged
@@ -101,12 +101,54 @@ async def _list_confirmed(peers: Peers, core: int, slots: range) -> list[ListedP
                 break
 
     packages: list[ListedPackage] = []
+    async for part in _find_overtaken_ranges(peers, slots, current_slot):
+        # The seal of an expired slot does not show whether its validator has compared that slot.
+        async for guarantees, _ in Listing(peers, [core]).fetch_batches(part, 0):
+            packages += await _check_certified(peers, guarantees)
     slots = range(max(slots.start, parameters.get_first_retained_slot(current_slot)), slots.stop)
     async for guarantees, _ in Listing(peers, [core]).fetch_batches(slots, sealed_end_slot):
         sealed.difference_update(guarantees)
         packages += await _check_certified(peers, guarantees)
     packages += await _check_certified(peers, await fetch_sealed_guarantees(peers, core, sealed))
     return sorted(packages, key=lambda each: each.guarantee.report.position)
+
+
+async def _find_overtaken_ranges(
+    peers: Peers, slots: range, current_slot: int
+) -> AsyncGenerator[range, None]:
+    """Yields the parts of `slots` with packages that a jump of the network's time has overtaken."""
+    parameters = peers.network.parameters
+    end_slot = min(slots.stop, parameters.get_first_retained_slot(current_slot))
+    if slots.start >= end_slot:
+        return
+    slots = range(max(slots.start, await fetch_first_stored_slot(peers, current_slot)), end_slot)
+    max_length = parameters.get_retention_end_slot(0)
+    while slots:
+        # The slots that a jump leaves out are empty, and may be millions.
+        if len(slots) > max_length:
+            slots = await _skip_empty_slots(peers, slots)
+        yield slots[:max_length]
+        # Doubling bounds the number of ranges that invented entries can cause.
+        slots, max_length = slots[max_length:], 2 * max_length
+
+
+async def _skip_empty_slots(peers: Peers, slots: range) -> range:
+    """Returns `slots` from the first in which any of two thirds lists a report."""
+
+    async def request_first_slot(connection: Connection, _: Validator) -> int:
+        page = await _request_page(connection, None, slots, None)
+        return page[0].anchor_slot if page else slots.stop
+
+    first_slots, count = [], peers.network.parameters.quorum - 1
+    validators = await fetch_confirmed_validators(peers)
+    async with aclosing(peers.poll_pooled(validators, request_first_slot, count)) as replies:
+        async for first_slot in replies:
+            first_slots.append(first_slot)
+            if len(first_slots) == count:
+                return range(min(first_slots), slots.stop)
+    raise UnavailableError(
+        f"{len(first_slots)} synced validators list the slots of {slots}, expected {count}"
+    )
 
 
 async def fetch_sealed_guarantees(

@@ -1,6 +1,6 @@
 //! `coreguard list`.
 
-use std::{mem, ops::Range};
+use std::{iter, mem, ops::Range};
 
 use anyhow::{Context, Result, ensure};
 use coreguard_client::{Client, Error};
@@ -54,21 +54,21 @@ async fn print_packages(
     slots: Range<Slot>,
     is_json: bool,
 ) -> Result<()> {
-    let mut first_slot = match client.find_first_retained_anchor(slots.start).await {
+    let (overtaken_ranges, first_slot) = match client.find_listed_anchors(slots.clone()).await {
         // The first window fails alike, and is then listed as possibly incomplete.
-        Err(Error::UnknownEpoch { .. }) => slots.start,
+        Err(Error::UnknownEpoch { .. }) => (Vec::new(), slots.start),
         result => result?,
     };
     let slot = client.get_current_slot();
+    let ranges = overtaken_ranges.into_iter().chain(iter::once(first_slot..slots.end));
+    let mut windows = ranges.flat_map(|range| split_range(range, slot)).peekable();
     let mut text = if is_json { r#"{"packages":["#.into() } else { format!("{TABLE_HEADER}\n") };
     let (mut separator, mut completeness) = ("", Ok(()));
-    loop {
-        let window_end = first_slot.saturating_add(WINDOW_SLOTS);
-        let is_last = window_end >= slots.end || window_end > slot;
-        let end_slot = if is_last { slots.end } else { window_end };
+    while let Some(window) = windows.next() {
+        let is_last = windows.peek().is_none();
         let mut guarantees = Vec::new();
         if completeness.is_ok() {
-            match client.list_guarantees(core, first_slot..end_slot).await {
+            match client.list_guarantees(core, window.clone()).await {
                 Err(error @ Error::UnknownEpoch { .. }) => {
                     completeness = Err(error).context(INCOMPLETE_MESSAGE)
                 }
@@ -76,7 +76,7 @@ async fn print_packages(
             }
         }
         if completeness.is_err() {
-            let Ok(known) = client.list_known_guarantees(core, first_slot..end_slot).await else {
+            let Ok(known) = client.list_known_guarantees(core, window).await else {
                 return completeness;
             };
             guarantees = known;
@@ -92,11 +92,23 @@ async fn print_packages(
         if is_last && is_json && completeness.is_ok() {
             text += "]}\n";
         }
-        if !write_stdout(&mem::take(&mut text))? || is_last {
-            return completeness;
+        if !write_stdout(&mem::take(&mut text))? {
+            break;
         }
-        first_slot = end_slot;
     }
+    completeness
+}
+
+/// Splits `slots` into one or more windows. The one that contains `current_slot` is the last.
+fn split_range(slots: Range<Slot>, current_slot: Slot) -> impl Iterator<Item = Range<Slot>> {
+    let Range { start, end } = slots;
+    let get_window = move |first_slot: Slot| {
+        let window_end = first_slot.saturating_add(WINDOW_SLOTS);
+        first_slot..if window_end > current_slot { end } else { window_end.min(end) }
+    };
+    iter::successors(Some(get_window(start)), move |last| {
+        (last.end < end).then(|| get_window(last.end))
+    })
 }
 
 async fn format_entry(

@@ -117,10 +117,16 @@ impl Custody {
     }
 
     /// Returns the undeletable, skipped slots for which two thirds have yet to answer.
-    pub fn get_unanswered_slots(&self) -> Range<Slot> {
+    pub(super) fn get_unanswered_slots(&self) -> Range<Slot> {
         let end = self.update_skipped_slots().end;
         let start = self.skipped_slots.state.lock().answered_end;
         start.max(self.chain.get_deletable_anchor_end())..end
+    }
+
+    /// Returns whether any of `anchors` is in [`Self::get_unanswered_slots`].
+    pub fn has_unanswered_slots(&self, anchors: &Range<Slot>) -> bool {
+        let slots = self.get_unanswered_slots();
+        slots.start.max(anchors.start) < slots.end.min(anchors.end)
     }
 }
 

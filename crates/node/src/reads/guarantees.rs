@@ -162,6 +162,7 @@ impl Reads {
         // A round publishes its unsure reports before its progress, so that is read first.
         Ok(self.custody.progress.is_synced(anchors.clone(), self.chain.get_current_slot())
             && (is_validator || !self.custody.seals.has_unclosed_predecessor_slots(&anchors))
+            && (is_validator || !self.custody.has_unanswered_slots(&anchors))
             && !self.custody.seals.has_unsure(anchors)
             && self.custody.seals.knows_history()
             && self.custody.catalog.check_index().is_ok())

@@ -8,8 +8,8 @@ use coreguard_client::{Error, Source};
 use coreguard_protocol::{
     Slot, codec,
     messages::{
-        GuaranteeKey, HandoverReply, HandoverStatement, ListPosition, SegmentsRequest,
-        ShardRequest, kind,
+        GuaranteeKey, HandoverReply, HandoverStatement, ListPosition, ListRequest, ListResponse,
+        SegmentsRequest, ShardRequest, kind,
     },
 };
 use coreguard_simulation::{
@@ -296,12 +296,46 @@ fn clocksource_jump_confirms_no_handover_of_a_missing_shard() {
 }
 
 #[test]
-#[should_panic(expected = "the overtaken package is not listed")]
 fn overtaken_package_is_listed() {
     run_with(build_long_config(10_000), async |cluster| {
-        certify_and_jump(cluster, JUMP_SLOTS).await;
-        let listed = cluster.create_client().list_guarantees(0, 0..Slot::MAX).await.unwrap();
-        assert_eq!(listed.len(), 1, "the overtaken package is not listed");
+        let [first] = certify_and_jump(cluster, JUMP_SLOTS).await;
+        let [second] = certify_and_jump(cluster, LONG_JUMP_SLOTS).await;
+        let expected = [first.hash(), second.hash(), certify_small(cluster, 0).await.hash()];
+        let client = cluster.create_client();
+        let list_hashes = async || {
+            let listed = client.list_guarantees(0, 0..Slot::MAX).await.unwrap();
+            Vec::from_iter(listed.iter().map(|guarantee| guarantee.package_hash()))
+        };
+        assert_eq!(list_hashes().await, expected);
+        let (ranges, _) = client.find_listed_anchors(0..Slot::MAX).await.unwrap();
+        assert!(ranges.iter().map(|range| range.len()).sum::<usize>() < 1_000, "{ranges:?}");
+        cluster.kill(0..2);
+        assert_eq!(list_hashes().await, expected);
+        cluster.restart(0..2).await;
+        cluster.wait_slots(LONG_RETENTION_SLOTS - 40).await;
+        assert_eq!(list_hashes().await, expected[1..]);
+    });
+}
+
+#[test]
+fn empty_disk_does_not_deny_an_overtaken_package_in_a_listing() {
+    run_with(build_long_config(10_000), async |cluster| {
+        certify_and_jump(cluster, LONG_JUMP_SLOTS).await;
+        cluster.wipe_disk(0);
+        // Each step of the search for overtaken reports waits for this validator.
+        cluster.stall_replies(1, &[kind::LIST_GUARANTEES]);
+        cluster.restart([0]).await;
+        let request = ListRequest { first_slot: 0, end_slot: 100, core: Some(0), after: None };
+        let (request, client) = (codec::encode(&request), cluster.create_client());
+        for _ in 0..1_000 {
+            let reply = exchange(client.endpoint(), 0, kind::LIST_GUARANTEES, &[&request]).await;
+            let page = codec::decode::<ListResponse>(&reply.unwrap()[0]).unwrap();
+            if page.is_synced {
+                return assert_eq!(page.entries.len(), 1);
+            }
+            tokio::time::sleep(cluster.parameters().slot_duration() / 20).await;
+        }
+        panic!("host 0 never becomes synced");
     });
 }
 
