@@ -12,8 +12,4 @@ No voting rule changes: nobody states an exclusion of an expired slot, or assure
 
 **Cost.** A refill takes at least one more round of seals, and copies the expired data that its peers have not outlasted.
 
-**Open.** Each of these has an expected failure, which the README names.
-
-- A listing is complete because of the exclusions of its slots, which validators drop at expiry.
-- An import needs guarantors and auditors to agree on what has expired. Running times differ, so only the slot can decide it.
-- `status` omits a replaced validator whose whole tenure a jump has overtaken, because clients count retention by slots. Its successor is in `incomplete_validators` while it lacks shards.
+**Left open.** [Listings](bug-overtaken-data-not-listed.md) and [`status`](bug-status-omits-overtaken-predecessor.md) were fixed later. An import needs guarantors and auditors to agree on what has expired. Running times differ, so only the slot can decide it.
