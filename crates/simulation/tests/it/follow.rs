@@ -599,6 +599,28 @@ fn cycle_starts_at_the_root_that_another_core_has_exported_first() {
     });
 }
 
+/// An open bug: see `journal/bug-chain-by-root-is-reversed.md`.
+#[test]
+#[should_panic(expected = "`left == right` failed: round")]
+fn cycle_is_ordered_although_its_ancestry_exceeds_the_trace_limit() {
+    run(async |cluster| {
+        let build_steps =
+            |first: u8| (first..first + 9).map(|state| (1 + u16::from(state % 2), state));
+        let cycle = [(2, 2), (0, 3), (0, 2)];
+        let steps =
+            Vec::from_iter(build_steps(10).chain(cycle).chain(build_steps(20)).chain([(2, 3)]));
+        // The report hashes alone would put the importer first.
+        let (round, packages) = (0..=u8::MAX)
+            .map(|round| (round, prepare_chain(cluster, round, &steps, &[])))
+            .find(|(_, packages)| packages[11].report.hash() < packages[10].report.hash())
+            .unwrap();
+        for package in &packages {
+            certify(cluster, package).await;
+        }
+        assert_first_of_slot(cluster, &packages[10], round).await;
+    });
+}
+
 #[test]
 fn uncertified_exporter_of_another_core_is_not_fetched() {
     run(async |cluster| {
