@@ -12,4 +12,4 @@ No voting rule changes: nobody states an exclusion of an expired slot, or assure
 
 **Cost.** A refill takes at least one more round of seals, and copies the expired data that its peers have not outlasted.
 
-**Left open.** [Listings](bug-overtaken-data-not-listed.md) and [`status`](bug-status-omits-overtaken-predecessor.md) were fixed later. An import needs guarantors and auditors to agree on what has expired. Running times differ, so only the slot can decide it.
+**Left open.** [Listings](bug-overtaken-data-not-listed.md) and [`status`](bug-status-omits-overtaken-predecessor.md) were fixed later. [Imports](bug-overtaken-data-not-imported.md) are still refused.
