@@ -218,6 +218,7 @@ impl Node {
             supervisor: supervisor.clone(),
             shard_relay: settings.shard_relay,
             link_mbit: settings.link_mbit.get(),
+            silent_relays: Default::default(),
         };
         let handles = guarantor::Handles {
             chain: chain.clone(),

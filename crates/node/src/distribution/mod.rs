@@ -8,6 +8,7 @@
 //! | `plan` | Decides which shard to push when, with all retries and takeovers |
 //! | `scatter` | Runs the plan |
 //! | `push` | Delivers shards, directly or through a relay |
+//! | `silent_relays` | Remembers the relays that did not answer |
 //! | `shards` | Holds the shards that may still be pushed |
 //! | `collector` | Collects and verifies the assurances |
 //! | `receive` | The assurer's side |
@@ -20,6 +21,7 @@ mod receive;
 mod rows;
 mod scatter;
 mod shards;
+mod silent_relays;
 mod targets;
 
 use std::sync::Arc;
@@ -45,6 +47,7 @@ pub struct Distributor {
     pub shard_relay: ShardRelay,
     /// The configured rate. The measured one also falls when only the receivers are slow.
     pub link_mbit: u32,
+    pub silent_relays: silent_relays::SilentRelays,
 }
 
 /// One guarantor's part in the distribution of one package.

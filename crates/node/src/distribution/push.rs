@@ -31,6 +31,8 @@ use crate::{
 const PROBED_RELAY_COUNT: usize = 6;
 /// Under overload, live relays look unreachable too, so one must stay so for this many queueing delays.
 const UNREACHABLE_DELAY_FACTOR: u32 = 60;
+/// A silent relay delays a guarantor's packages again after this many slots.
+const SILENT_RELAY_SLOTS: u32 = 60;
 
 /// What every push of one package needs.
 pub struct Pusher<'a> {
@@ -42,6 +44,8 @@ pub struct Pusher<'a> {
     early_pushes: Mutex<EarlyPushes>,
     /// The validators that refused with `DiskFull`.
     full_disks: Mutex<BTreeSet<ValIndex>>,
+    /// As of the scatter's start, since a retry's rank needs an order that does not change.
+    silent_relays: BTreeSet<ValIndex>,
 }
 
 impl<'a> Pusher<'a> {
@@ -60,6 +64,7 @@ impl<'a> Pusher<'a> {
             shards: Mutex::new(OutgoingShards::All(shards)),
             early_pushes: Mutex::new(early_pushes),
             full_disks: Mutex::default(),
+            silent_relays: distributor.silent_relays.list_relays(),
         }
     }
 
@@ -83,13 +88,30 @@ impl<'a> Pusher<'a> {
     /// Performs `push`, and adds its assurances to the collector.
     pub async fn deliver(&self, push: Push, class: TrafficClass) {
         let Distributor { chain, load, .. } = self.distributor;
+        let mut last_relay = None;
         let delivery = match push.relay_rank {
-            Some(rank) => self.push_through_relay(&push.validators, rank, class).left_future(),
+            Some(rank) => self
+                .push_through_relay(&push.validators, rank, class, &mut last_relay)
+                .left_future(),
             None => self.push_directly(push.validators[0], class).right_future(),
         };
         let result = timeout(load.scale_duration(chain.timing.push_timeout), delivery).await;
+        if let (Err(_), Some(relay)) = (&result, last_relay) {
+            self.record_relay_timeout(relay);
+        }
         if matches!(result, Ok(Err(error)) if error.0.reason == Reason::DiskFull) {
             self.full_disks.lock().extend(&push.validators);
+        }
+    }
+
+    /// Blames `relay` only if most validators have answered in that time, which rules out overload.
+    fn record_relay_timeout(&self, relay: ValIndex) {
+        let Distributor { chain, silent_relays, .. } = self.distributor;
+        let (assurances, parameters) = (self.collector.borrow(), chain.parameters());
+        if assurances.len() > usize::from(parameters.validator_count / 2)
+            && !Rows::new(parameters).get_members(relay).any(|index| assurances.contains(index))
+        {
+            silent_relays.insert(relay, chain.timing.slot * SILENT_RELAY_SLOTS);
         }
     }
 
@@ -130,6 +152,7 @@ impl<'a> Pusher<'a> {
         validators: &[ValIndex],
         rank: usize,
         class: TrafficClass,
+        last_relay: &mut Option<ValIndex>,
     ) -> Result<(), RequestError> {
         let Distributor { chain, endpoint, supervisor, .. } = self.distributor;
         let holders = self.get_holders()?;
@@ -143,12 +166,15 @@ impl<'a> Pusher<'a> {
             return Err(Reason::Timeout.into());
         }
         let candidates = Rows::new(chain.parameters()).list_relays(validators[0], holders.index());
-        let reachable_relays = candidates
-            .map(|index| holders.get_validator(index).to_peer())
-            .filter(|peer| !is_unreachable(peer));
+        let mut candidates = Vec::from_iter(candidates);
+        candidates.sort_by_key(|index| self.silent_relays.contains(index));
+        let reachable_relays = (candidates.into_iter())
+            .map(|index| (index, holders.get_validator(index).to_peer()))
+            .filter(|(_, peer)| !is_unreachable(peer));
         loop {
             let mut relays = reachable_relays.clone().cycle().skip(rank);
-            let relay = relays.next().ok_or(Reason::Timeout)?;
+            let (relay_index, relay) = relays.next().ok_or(Reason::Timeout)?;
+            *last_relay = Some(relay_index);
             tokio::select! {
                 biased;
                 result = self.send_to_relay(&relay, validators, class) => return result,
@@ -156,7 +182,7 @@ impl<'a> Pusher<'a> {
             }
             // A dead peer is noticed only by sending to it. Its successors may be dead too, and
             // finding that out one after another would take the slot.
-            for successor in relays.take(PROBED_RELAY_COUNT) {
+            for (_, successor) in relays.take(PROBED_RELAY_COUNT) {
                 let endpoint = endpoint.clone();
                 supervisor.spawn("relay probe", async move {
                     let probe = call::<GetNodeStatus>(&endpoint, &successor, class, &());

@@ -203,6 +203,29 @@ fn one_slow_relay_is_no_overload() {
     });
 }
 
+#[test]
+fn silent_relays_delay_only_the_first_package() {
+    run_with_relay(async |cluster, _, _| {
+        // A guarantor in the silent row would complete the quorum with its own assurance.
+        let (core, row) = ((0..3).flat_map(|core| (0..3).map(move |row| (core, row))))
+            .find(|&(core, row)| cluster.get_guarantors(core).iter().all(|host| host / 3 != row))
+            .expect("a row has no guarantor of some core");
+        for host in [3 * row, 3 * row + 1] {
+            cluster.get_host(host).behavior.lock().rewrite =
+                Some(Box::new(|context, message| match (context.kind, context.is_initiator) {
+                    (kind::PUSH_SHARDS, true) | (kind::RELAY_SHARDS, false) => None,
+                    _ => Some(message),
+                }));
+        }
+        let (package, start) = (cluster.prepare(core, PackageBuilder::compute(2)), Instant::now());
+        certify(cluster, &package).await;
+        assert!(start.elapsed() > cluster.parameters().slot_duration(), "the relays had no effect");
+        let (package, start) = (cluster.prepare(core, PackageBuilder::compute(3)), Instant::now());
+        certify(cluster, &package).await;
+        assert!(start.elapsed() < cluster.parameters().slot_duration(), "{:?}", start.elapsed());
+    });
+}
+
 fn get_max_queueing_delay(cluster: &Cluster) -> Duration {
     let statuses = cluster.list_hosts().filter_map(|host| cluster.get_host(host).get_status());
     statuses.map(|status| status.queueing_delay).max().expect("a host is running")
