@@ -1,16 +1,20 @@
 //! Saves the cursor of `follow` only behind the lines that have left the pipe or Unix socket of
-//! standard output. The kernel discards the others when the reader exits.
+//! standard output. The kernel discards the others when the reader exits. A regular file must be
+//! synced, or a power loss could keep the cursor and lose its lines.
 
 use std::{
     collections::VecDeque,
-    io, mem, thread,
+    io::Stdout,
+    mem,
+    os::fd::AsFd,
+    thread,
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, ensure};
 use rustix::{
     event::{PollFd, PollFlags, Timespec, poll},
-    fs::{FileType, fstat},
+    fs::{FileType, fdatasync, fstat},
     io::ioctl_fionread,
     ioctl::{Getter, Opcode, ioctl},
     net::{AddressFamily, sockopt::socket_domain},
@@ -34,12 +38,14 @@ enum OutputKind {
     Pipe,
     /// Only whether there are any, so one line is written at a time.
     UnixSocket,
+    RegularFile,
     Other,
 }
 
 /// A cursor file, and the cursors that wait for the reader of standard output.
-pub struct Delivery {
+pub struct Delivery<Output = Stdout> {
     file: CursorFile,
+    output: Output,
     output_kind: OutputKind,
     written_len: u64,
     last_line_len: u64,
@@ -47,24 +53,34 @@ pub struct Delivery {
     pending: VecDeque<(u64, String)>,
 }
 
-impl Delivery {
-    pub fn new(file: CursorFile) -> Result<Self> {
-        let output_kind = match FileType::from_raw_mode(fstat(io::stdout())?.st_mode) {
+impl<Output: AsFd> Delivery<Output> {
+    pub fn new(file: CursorFile, output: Output) -> Result<Self> {
+        let output_kind = match FileType::from_raw_mode(fstat(&output)?.st_mode) {
             FileType::Fifo => OutputKind::Pipe,
-            FileType::Socket if socket_domain(io::stdout())? == AddressFamily::UNIX => {
+            FileType::Socket if socket_domain(&output)? == AddressFamily::UNIX => {
                 OutputKind::UnixSocket
             }
+            FileType::RegularFile => OutputKind::RegularFile,
             _ => OutputKind::Other,
         };
-        Ok(Self { file, output_kind, written_len: 0, last_line_len: 0, pending: VecDeque::new() })
+        Ok(Self {
+            file,
+            output,
+            output_kind,
+            written_len: 0,
+            last_line_len: 0,
+            pending: VecDeque::new(),
+        })
     }
 
     /// Returns how many bytes the reader has not read. For a socket, it counts whole lines.
     fn get_unread_len(&self) -> Result<u64> {
         Ok(match self.output_kind {
-            OutputKind::Pipe => ioctl_fionread(io::stdout())?,
+            OutputKind::Pipe => ioctl_fionread(&self.output)?,
             // A close sets the error before it discards the unread data, so the error is read last.
-            OutputKind::UnixSocket if has_queued_data()? || is_stdout_closed()? => {
+            OutputKind::UnixSocket
+                if has_queued_data(&self.output)? || is_stdout_closed(&self.output)? =>
+            {
                 self.last_line_len
             }
             _ => 0,
@@ -82,7 +98,7 @@ impl Delivery {
             OutputKind::UnixSocket if line_len > 0 => 0,
             _ => return Ok(()),
         };
-        while self.get_unread_len()? > max_unread_len && !is_stdout_closed()? {
+        while self.get_unread_len()? > max_unread_len && !is_stdout_closed(&self.output)? {
             tokio::time::sleep(delay).await;
             delay = POLL_INTERVAL.min(2 * delay);
             self.save_delivered()?;
@@ -92,6 +108,9 @@ impl Delivery {
 
     /// Adds the `cursor` that follows `line_len` more bytes of output.
     pub fn add_cursor(&mut self, line_len: usize, cursor: String) -> Result<()> {
+        if self.output_kind == OutputKind::RegularFile && line_len > 0 {
+            fdatasync(&self.output).context("cannot sync standard output")?;
+        }
         self.written_len += line_len as u64;
         if line_len == 0 {
             self.pending.pop_back();
@@ -118,7 +137,7 @@ impl Delivery {
         let _cleanup = Cleanup::begin();
         let (mut unread_len, mut deadline) = (u64::MAX, Instant::now());
         loop {
-            let is_closed = is_stdout_closed()?;
+            let is_closed = is_stdout_closed(&self.output)?;
             self.save_delivered()?;
             if is_closed || self.pending.is_empty() {
                 return Ok(());
@@ -138,17 +157,33 @@ impl Delivery {
 
 /// Returns whether the Unix socket of standard output has sent data that its peer has not read.
 #[allow(unsafe_code, reason = "rustix does not wrap SIOCOUTQ")]
-fn has_queued_data() -> Result<bool> {
+fn has_queued_data(stdout: impl AsFd) -> Result<bool> {
     const SIOCOUTQ: Opcode = libc::TIOCOUTQ as Opcode;
     // SAFETY: SIOCOUTQ writes one `int` and reads nothing.
-    Ok(unsafe { ioctl(io::stdout(), Getter::<SIOCOUTQ, libc::c_int>::new()) }? > 0)
+    Ok(unsafe { ioctl(stdout, Getter::<SIOCOUTQ, libc::c_int>::new()) }? > 0)
 }
 
 /// Returns whether standard output is a pipe without a reader, or a socket that its reader closed
 /// with unread data.
-fn is_stdout_closed() -> Result<bool> {
-    let stdout = io::stdout();
+fn is_stdout_closed(stdout: impl AsFd) -> Result<bool> {
     let mut descriptors = [PollFd::new(&stdout, PollFlags::empty())];
     poll(&mut descriptors, Some(&Timespec::default()))?;
     Ok(descriptors[0].revents().contains(PollFlags::ERR))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn cursor_is_not_saved_before_the_output_file_is_synced() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("cursor");
+        // This is a regular file whose sync always fails.
+        let output = std::fs::File::open("/proc/self/status").unwrap();
+        let mut delivery = Delivery::new(CursorFile::open(&path).unwrap().0, output).unwrap();
+        let result = delivery.add_cursor(100, "cursor".into());
+        delivery.finish().unwrap();
+        assert!(result.is_err() && !path.exists());
+    }
 }

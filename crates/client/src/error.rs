@@ -36,7 +36,7 @@ pub enum Error {
     UnknownCore { core: CoreIndex, core_count: CoreIndex },
     #[error("validator is {validator}, but must be below the validator count, {validator_count}")]
     UnknownValidator { validator: ValIndex, validator_count: ValIndex },
-    #[error("no validator knows {0}: it was never guaranteed, or its retention has ended")]
+    #[error("{}", describe_unknown_key(.0))]
     NotFound(GuaranteeKey),
     #[error("{key} may exist: {actual} synced validators deny it, but the quorum is {quorum}")]
     TooFewDenials { key: GuaranteeKey, quorum: usize, actual: usize },
@@ -121,5 +121,29 @@ impl Error {
     pub fn is_busy(&self) -> bool {
         use coreguard_recovery::Error::{Busy, Overloaded};
         matches!(self, Self::Recovery(Busy { .. } | Overloaded(_)))
+    }
+}
+
+fn describe_unknown_key(key: &GuaranteeKey) -> String {
+    // Validators do not index this root, so their denials say nothing about its packages.
+    if *key == GuaranteeKey::SegmentsRoot([0; 32].into()) {
+        return format!(
+            "{key} selects no package, since all packages without exports have it; \
+ use the receipt or the package hash"
+        );
+    }
+    format!("no validator knows {key}: it was never guaranteed, or its retention has ended")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn zero_root_is_not_called_never_guaranteed() {
+        let describe_root =
+            |root: [u8; 32]| Error::NotFound(GuaranteeKey::SegmentsRoot(root.into())).to_string();
+        assert!(describe_root([0; 32]).contains("use the receipt"));
+        assert!(describe_root([1; 32]).contains("never guaranteed"));
     }
 }

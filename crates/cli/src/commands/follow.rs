@@ -70,7 +70,7 @@ async fn print_packages(
             );
             follower = client.follow(cursor)?;
         }
-        *delivery = Some(Delivery::new(file)?);
+        *delivery = Some(Delivery::new(file, std::io::stdout())?);
     }
     if !is_json {
         print_progress(TABLE_HEADER);
