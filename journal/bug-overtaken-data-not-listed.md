@@ -8,6 +8,6 @@ It was a known issue, left by `bug-overtaken-data-not-copied.md`. With six proce
 
 **Tests.** `overtaken_package_is_listed`, `empty_disk_does_not_deny_an_overtaken_package_in_a_listing` and Python's `test_package_that_the_floors_have_overtaken_is_listed`. The CLI and RPC were checked only by the run with six processes, also with two of them down.
 
-**Cost.** A listing that starts before retention polls the running times. After a jump or an outage of the whole network, it also has packages whose `retention_end_slot` has passed, and fails while more than a third have not compared those slots.
+**Cost.** A listing that starts before retention polls the running times. After a jump or an outage of the whole network, it also has packages whose `retention_end_slot` has passed, and fails while more than a third have not compared those slots. A validator that invents entries can make a listing visit every empty slot of the jump, which costs time but omits nothing.
 
 **Limit.** A successor counts as synced once two thirds of the current validators have answered, even if predecessors are silent. Otherwise stopped, retired keys would block listings for a retention period after a long outage. So a listing can omit an overtaken package whose holders were mostly replaced and are down before their handover.
