@@ -15,7 +15,7 @@ use coreguard_refine::{BuiltinRefiner, ItemInput, ItemOutput, RefineFailure, Ref
 use rustix::process::{Signal, kill_process};
 use serde_json::json;
 
-use crate::harness::{Workspace, get_text};
+use crate::harness::{Workspace, get_text, wait_until};
 
 const NETWORK: &str = "--network net/network.json";
 
@@ -49,6 +49,8 @@ fn submit_that_is_killed_after_the_guarantee_resumes() {
         || workspace.run_json(&format!("list {NETWORK} --core 0"))["packages"].take();
     workspace.generate_file("other", 100);
     let submit_other = submit.replace("--core 0 --file file", "--core 1 --file other");
+    // A listing may omit a package that is guaranteed but not yet certified.
+    wait_until(|| list_packages() != json!([]));
     let first = list_packages()[0].take();
     while workspace.run_json(&submit_other)["anchor_slot"] == first["anchor_slot"] {}
 
