@@ -5,10 +5,9 @@ use std::collections::BTreeMap;
 use coreguard_network::TrafficClass;
 use coreguard_protocol::{
     Reason, SegmentTreeRoot,
-    messages::{ExpiredKey, GuaranteeKey, MAX_EXPIRED_KEYS},
+    messages::{GuaranteeKey, MAX_EXPIRED_KEYS},
 };
-use coreguard_recovery::{FetchOptions, Source};
-use coreguard_refine::BuilderAuthorizer;
+use coreguard_recovery::{ExpiredRootTally, FetchOptions, Source};
 use coreguard_request::{Decision, Fanout, methods::FindExpiredRoots};
 use futures::{FutureExt, future::try_join_all};
 
@@ -17,26 +16,24 @@ use crate::{Client, Error, RequestError, client::REQUEST_TIMEOUT};
 impl Client {
     /// Returns the root of each of `keys` that enough validators name as the only one whose shard they
     /// held. It fails if under two thirds answer, or if the silent ones could confirm a further root.
-    ///
-    /// A package hash needs two thirds. Those include an honest holder of every certified report, so no
-    /// other root was certified. An empty reply shows nothing, since a holder may have lost its roots.
-    /// A key that is itself a root has no alternative, so over a third suffice.
     pub(crate) async fn fetch_expired_roots(
         &self,
         keys: &[GuaranteeKey],
     ) -> Result<BTreeMap<GuaranteeKey, SegmentTreeRoot>, Error> {
-        let (mut confirmed, required) = (BTreeMap::new(), self.parameters().two_thirds());
-        let get_min_holder_count = |key| match key {
-            GuaranteeKey::SegmentsRoot(_) => self.parameters().confirmation_threshold(),
-            _ => required,
+        let mut confirmed = BTreeMap::new();
+        let options = FetchOptions {
+            source: Source::Any,
+            class: TrafficClass::Reads,
+            timeout: 2 * REQUEST_TIMEOUT,
         };
         for batch in keys.chunks(MAX_EXPIRED_KEYS) {
             let epoch = self.fetch_confirmed_epoch().await?;
-            let fetches =
-                Vec::from_iter(batch.iter().map(|&key| self.fetch_expired_key(key).boxed()));
+            let fetches = Vec::from_iter(
+                batch.iter().map(|&key| self.recovery.fetch_expired_key(key, options).boxed()),
+            );
             let expired_keys = try_join_all(fetches).await?;
             // An empty request still tells an outage from a package that nobody has kept.
-            let (batch, request): (Vec<_>, Vec<_>) = (batch.iter().zip(expired_keys))
+            let (batch, request): (Vec<GuaranteeKey>, Vec<_>) = (batch.iter().zip(expired_keys))
                 .filter_map(|(&key, expired_key)| Some((key, expired_key?)))
                 .unzip();
             let requests =
@@ -45,62 +42,30 @@ impl Client {
                         self.call::<FindExpiredRoots>(validator.to_peer(), &request)
                     }),
                 );
-            let mut actual = 0;
-            // For each key, the number of replies with each sole root.
-            let mut tallies = vec![BTreeMap::<SegmentTreeRoot, usize>::new(); batch.len()];
+            let mut tally = ExpiredRootTally::new(self.parameters(), &request);
             let add_reply = |reply: Result<Vec<Vec<SegmentTreeRoot>>, RequestError>| {
-                actual += usize::from(match &reply {
+                match reply {
+                    Ok(roots) => tally.add_reply(&roots),
                     // An earlier release has kept no roots.
-                    Err(RequestError::Refused(refusal)) => refusal.reason == Reason::Unsupported,
-                    reply => reply.is_ok(),
-                });
-                for ((&key, counts), roots) in
-                    batch.iter().zip(&mut tallies).zip(reply.unwrap_or_default())
-                {
-                    if let [root] = roots[..] {
-                        let holder_count = counts.entry(root).or_default();
-                        *holder_count += 1;
-                        if *holder_count >= get_min_holder_count(key) {
-                            confirmed.insert(key, root);
-                        }
+                    Err(RequestError::Refused(refusal))
+                        if refusal.reason == Reason::Unsupported =>
+                    {
+                        tally.add_reply(&[]);
                     }
+                    Err(_) => {}
                 }
                 Decision::stop_if(
-                    actual >= required && batch.iter().all(|key| confirmed.contains_key(key)),
+                    tally.find_unmet_quorum().is_none()
+                        && tally.iterate_roots().all(|root| root.is_some()),
                 )
             };
             Fanout::all(requests).run(add_reply).await;
-            if actual < required {
-                return Err(Error::TooFewAnswers { quorum: required, actual });
+            if let Some(quorum) = tally.find_unmet_quorum() {
+                return Err(Error::TooFewAnswers { quorum, actual: tally.get_reply_count() });
             }
-            let validator_count = usize::from(self.parameters().validator_count);
-            for (key, counts) in batch.iter().zip(tallies) {
-                let holder_count = counts.into_values().max().unwrap_or(0);
-                let quorum = actual - holder_count + get_min_holder_count(*key);
-                if quorum <= validator_count && !confirmed.contains_key(key) {
-                    return Err(Error::TooFewAnswers { quorum, actual });
-                }
-            }
+            let roots = batch.into_iter().zip(tally.iterate_roots());
+            confirmed.extend(roots.filter_map(|(key, root)| Some((key, root?))));
         }
         Ok(confirmed)
-    }
-
-    /// Adds the package's own core and anchor slot to a package hash, which any guarantors can repeat.
-    async fn fetch_expired_key(&self, key: GuaranteeKey) -> Result<Option<ExpiredKey>, Error> {
-        let hash = match key {
-            GuaranteeKey::Package(hash) => hash,
-            GuaranteeKey::SegmentsRoot(root) => return Ok(Some(ExpiredKey::SegmentsRoot(root))),
-            GuaranteeKey::Report(_) => return Ok(None),
-        };
-        let options = FetchOptions {
-            source: Source::Any,
-            class: TrafficClass::Reads,
-            timeout: 2 * REQUEST_TIMEOUT,
-        };
-        let package = self.recovery.fetch_parent_package(hash, options).await?;
-        Ok(package.and_then(|package| {
-            let core = BuilderAuthorizer::parse(package.contents()).ok()?.core;
-            Some(ExpiredKey::Package { hash, core, anchor_slot: package.anchor_slot() })
-        }))
     }
 }

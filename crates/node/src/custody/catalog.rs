@@ -296,7 +296,7 @@ impl Catalog {
     }
 }
 
-fn to_store_key(key: GuaranteeKey) -> Key {
+pub(super) fn to_store_key(key: GuaranteeKey) -> Key {
     match key {
         GuaranteeKey::Report(hash) => Key::Report(hash.0),
         GuaranteeKey::Package(hash) => Key::Package(hash.0),

@@ -40,6 +40,7 @@ mod repair;
 mod restoration;
 mod retirement;
 mod revision;
+mod root_repair;
 mod seals;
 mod synchronizer;
 mod transfers;

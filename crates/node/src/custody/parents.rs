@@ -24,13 +24,13 @@ use crate::{
 /// Bounds the parents that wait for a first attempt, and those that wait for a further one.
 const MAX_PENDING_COUNT: usize = 16_384;
 /// Only colluding guarantors repeat a package hash this often.
-const MAX_REPORT_COUNT: usize = 256;
+pub(super) const MAX_REPORT_COUNT: usize = 256;
 /// Several slots' parents at full load, since each fetch may wait for a silent holder.
 const CONCURRENT_FETCH_COUNT: usize = 32;
 /// The delay between attempts doubles from one slot.
 const MAX_ATTEMPT_COUNT: u32 = 16;
 /// The pairs of a slot and a core whose reports one step of a search reads.
-const CORE_SLOTS_PER_SEARCH_STEP: Slot = 512;
+pub(super) const CORE_SLOTS_PER_SEARCH_STEP: Slot = 512;
 /// The delay of deletion adds at most one part in this many to disk use.
 const MAX_DELAY_DIVISOR: Slot = 32;
 
@@ -38,6 +38,13 @@ const MAX_DELAY_DIVISOR: Slot = 32;
 /// and cause a fetch.
 pub(super) fn get_deletion_delay(parameters: &Parameters) -> Slot {
     parameters.get_settled_slot(0).min(parameters.retention_slots / MAX_DELAY_DIVISOR)
+}
+
+pub(super) fn iterate_parent_hashes(
+    child: &VerifiedGuarantee,
+) -> impl Iterator<Item = WorkPackageHash> {
+    let report = child.report();
+    report.sr_lookup.keys().chain(report.context.prerequisites.iter()).copied()
 }
 
 /// The parents of newly stored reports.
@@ -51,8 +58,8 @@ pub struct NamedParents {
 
 impl NamedParents {
     pub fn add_child(&self, child: &VerifiedGuarantee) {
-        let (report, anchor_slot) = (child.report(), child.anchor_slot());
-        for &hash in report.sr_lookup.keys().chain(report.context.prerequisites.iter()) {
+        let anchor_slot = child.anchor_slot();
+        for hash in iterate_parent_hashes(child) {
             let mut slots = self.child_anchor_slots.lock();
             if slots.len() < MAX_PENDING_COUNT {
                 let slot = slots.entry(hash).or_default();
@@ -100,15 +107,14 @@ impl Catalog {
         (package.hash() == hash).then_some((anchor_slot, package))
     }
 
-    /// Adds the parents of the readable reports in `anchors` to `parents`. Repair adds the others'.
-    fn add_stored_children(
+    pub(super) fn visit_readable_reports(
         &self,
         anchors: Range<Slot>,
-        parents: &NamedParents,
+        mut visit: impl FnMut(VerifiedGuarantee),
     ) -> Result<(), RequestError> {
         for entry in self.store.list(anchors, None, None, usize::MAX)? {
             if let Ok(Some(record)) = self.store.find_at((entry.anchor_slot, entry.report_hash)) {
-                parents.add_child(&decode_guarantee(&record)?);
+                visit(decode_guarantee(&record)?);
             }
         }
         Ok(())
@@ -142,8 +148,11 @@ impl Synchronizer {
         loop {
             if let Some(anchors) = parents.take_unsearched(step_slots) {
                 let custody = self.custody.clone();
-                let search =
-                    move || custody.catalog.add_stored_children(anchors, &custody.ingest.parents);
+                // Repair adds the parents of the unreadable reports.
+                let search = move || {
+                    let add_child = |child| custody.ingest.parents.add_child(&child);
+                    custody.catalog.visit_readable_reports(anchors, add_child)
+                };
                 if let Err(error) = run_blocking(Pool::Background, search).await {
                     tracing::debug!(%error, "cannot search the stored reports for parents");
                 }

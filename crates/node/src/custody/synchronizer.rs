@@ -19,6 +19,7 @@
 //! | `transfers` | Limits the rate of both |
 //! | `recoverability` | Finds the shards that nobody can supply |
 //! | `parents` | Keeps some of the packages whose hashes stored reports name |
+//! | `root_repair` | Copies the missing roots of expired packages on which stored ones depend |
 //! | `maintenance` | Flushes, scrubs and expires the store |
 
 use std::sync::Arc;
@@ -62,6 +63,7 @@ impl Synchronizer {
         supervisor.spawn_service("handover", this.clone().copy_from_predecessors());
         supervisor.spawn_service("recoverability", this.clone().poll_holders());
         supervisor.spawn_service("parents", this.clone().keep_parents());
+        supervisor.spawn_service("root repair", this.clone().repair_expired_roots());
         supervisor.spawn_service("store maintenance", this.clone().maintain_store());
         this
     }

@@ -2,7 +2,7 @@
 
 #![allow(clippy::unwrap_used, reason = "a panic fails the test")]
 
-use std::{sync::Arc, time::Duration};
+use std::{ops::Range, sync::Arc, time::Duration};
 
 use coreguard_client::{
     Audit, Client, ClientConfig, Error, Evidence, PackageBuilder, ReportCheck, SignedPackage,
@@ -370,13 +370,11 @@ fn parent_is_stored_once_for_all_its_children_and_then_removed() {
 }
 
 /// Certifies a child with one parent by hash and one by root. Runs `scenario` with that child and hash,
-/// after both parents were deleted and `refill_count` of `validator_count` validators have lost their disks.
-fn run_after_refills(
-    validator_count: u16,
-    refill_count: u16,
+/// after both parents were deleted.
+fn run_after_parent_deletion(
+    mut config: ClusterConfig,
     scenario: impl AsyncFnOnce(&mut Cluster, &VerifiedGuarantee, WorkPackageHash),
 ) {
-    let mut config = ClusterConfig::new(1, validator_count);
     config.parameters.retention_slots = 100;
     run_with(config, async |cluster| {
         let parents = [certify_small(cluster, 0).await, certify_small(cluster, 0).await];
@@ -386,43 +384,65 @@ fn run_after_refills(
         let receipt = certify(cluster, &child).await;
         cluster.wait_slots(30).await;
         assert!(!cluster.has_shards(0, &parents));
-        for host in 0..refill_count {
-            cluster.kill([host]);
-            cluster.wipe_disk(host);
-            cluster.restart([host]).await;
-            cluster.wait_slots(5).await;
-        }
-        cluster.wait_slots(10).await;
         scenario(cluster, receipt.guarantee(), hash).await;
     });
 }
 
+/// Restarts the first `refill_count` hosts with empty disks, one at a time.
+async fn refill_hosts(cluster: &mut Cluster, refill_count: u16) {
+    for host in 0..refill_count {
+        cluster.kill([host]);
+        cluster.wipe_disk(host);
+        cluster.restart([host]).await;
+        cluster.wait_slots(5).await;
+    }
+    cluster.wait_slots(10).await;
+}
+
+/// Makes `hosts` name `roots` for every key of CE 253.
+fn replace_expired_roots(cluster: &Cluster, hosts: Range<u16>, roots: &[SegmentTreeRoot]) {
+    for host in hosts {
+        let roots = roots.to_vec();
+        cluster.get_host(host).behavior.lock().rewrite = Some(Box::new(move |context, message| {
+            if context.kind != kind::FIND_EXPIRED_ROOTS || context.is_initiator {
+                return Some(message);
+            }
+            let reply: Vec<Vec<SegmentTreeRoot>> = codec::decode(&message).unwrap();
+            Some(codec::encode(&vec![roots.clone(); reply.len()]))
+        }));
+    }
+}
+
+async fn list_unverified(
+    cluster: &mut Cluster,
+    guarantee: &VerifiedGuarantee,
+) -> Vec<GuaranteeKey> {
+    let audit = cluster.create_client().audit(guarantee, Arc::new(BuiltinRefiner)).await;
+    audit.unwrap().unverified_dependencies
+}
+
 fn check_audit_after_refills(validator_count: u16, refill_count: u16) {
-    run_after_refills(validator_count, refill_count, async |cluster, guarantee, hash| {
-        let audit = cluster.create_client().audit(guarantee, Arc::new(BuiltinRefiner)).await;
-        assert_eq!(audit.unwrap().unverified_dependencies, [], "some parents are unverified");
+    run_after_parent_deletion(
+        ClusterConfig::new(1, validator_count),
+        async |cluster, guarantee, hash| {
+            refill_hosts(cluster, refill_count).await;
+            let audit = cluster.create_client().audit(guarantee, Arc::new(BuiltinRefiner)).await;
+            assert_eq!(audit.unwrap().unverified_dependencies, [], "some parents are unverified");
 
-        // The refilled holders have copied the package, and no other validator has fetched it.
-        let holders = cluster.parameters().list_parent_holders(hash);
-        let (endpoint, request) =
-            (cluster.impersonate(validator_count - 1), codec::encode(&(hash, [0_u8; 32])));
-        for host in 0..refill_count {
-            let reply = exchange(&endpoint, host, kind::GET_PACKAGE, &[&request]).await;
-            assert_eq!(reply.is_ok(), holders.contains(&host), "host {host}");
-        }
+            // The refilled holders have copied the package, and no other validator has fetched it.
+            let holders = cluster.parameters().list_parent_holders(hash);
+            let (endpoint, request) =
+                (cluster.impersonate(validator_count - 1), codec::encode(&(hash, [0_u8; 32])));
+            for host in 0..refill_count {
+                let reply = exchange(&endpoint, host, kind::GET_PACKAGE, &[&request]).await;
+                assert_eq!(reply.is_ok(), holders.contains(&host), "host {host}");
+            }
 
-        // The impersonated validator is down. If its root is required, the caller must retry.
-        endpoint.close().await;
-        let client = cluster.create_client();
-        let result = client.audit(guarantee, Arc::new(BuiltinRefiner)).await;
-        let holder_count = usize::from(validator_count - refill_count - 1);
-        if holder_count < cluster.parameters().two_thirds() {
-            let error = result.map(|audit| audit.unverified_dependencies).unwrap_err();
-            assert!(client.is_audit_retriable(guarantee, &error), "{error}");
-        } else {
-            assert_eq!(result.unwrap().unverified_dependencies, []);
-        }
-    });
+            // The impersonated validator is down.
+            endpoint.close().await;
+            assert_eq!(list_unverified(cluster, guarantee).await, []);
+        },
+    );
 }
 
 #[test]
@@ -432,34 +452,98 @@ fn expired_parents_are_verified_after_refills_of_up_to_a_third() {
 }
 
 #[test]
-#[should_panic(expected = "some parents are unverified")]
 fn expired_parents_are_verified_after_refills_of_over_a_third() {
     check_audit_after_refills(9, 4);
+    check_audit_after_refills(9, 8);
+}
+
+#[test]
+fn expired_parents_are_verified_after_replacements_of_over_a_third() {
+    check_audit_after_replacements([11, 12, 13]);
+}
+
+#[test]
+#[should_panic(expected = "some parents are unverified")]
+fn expired_parents_are_verified_if_over_a_third_are_replaced_before_a_repair() {
+    check_audit_after_replacements([13; 3]);
+}
+
+/// Replaces one of six validators in each of the epochs 11 to 13, after the parents' deletion.
+fn check_audit_after_replacements(successor_start_epochs: [u32; 3]) {
+    let mut config = ClusterConfig { epoch_count: 11, ..ClusterConfig::new(1, 6) };
+    config.parameters.epoch_slots = 12;
+    run_after_parent_deletion(config, async |cluster, guarantee, _| {
+        let successors = [0, 1, 2].map(|index| cluster.replace_validator(index, 1));
+        cluster.append_record(10, |_| {});
+        cluster.publish_schedule().await;
+        for (host, epoch) in successors.into_iter().zip(successor_start_epochs) {
+            cluster.wait_for_slot(cluster.parameters().get_epoch_start(epoch)).await;
+            cluster.restart([host]).await;
+        }
+        cluster.wait_slots(15).await;
+        assert_eq!(list_unverified(cluster, guarantee).await, [], "some parents are unverified");
+    });
+}
+
+#[test]
+fn root_repair_continues_after_a_restart_and_an_outage() {
+    run_after_parent_deletion(ClusterConfig::new(1, 6), async |cluster, guarantee, _| {
+        cluster.stall_replies(5, &[kind::FIND_EXPIRED_ROOTS]);
+        cluster.stall_replies(4, &[kind::FIND_EXPIRED_ROOTS]);
+        refill_hosts(cluster, 1).await;
+        cluster.kill([0]);
+        cluster.restart([0]).await;
+        cluster.wait_slots(5).await;
+        (4..6).for_each(|host| cluster.stall_replies(host, &[]));
+        cluster.wait_slots(20).await;
+
+        // Host 0 is the fourth holder, and has to read its copy from the disk.
+        replace_expired_roots(cluster, 4..6, &[]);
+        cluster.kill([0]);
+        cluster.restart([0]).await;
+        cluster.wait_slots(2).await;
+        assert_eq!(list_unverified(cluster, guarantee).await, []);
+    });
+}
+
+#[test]
+fn audit_is_retriable_while_a_silent_validator_could_confirm_a_root() {
+    run_after_parent_deletion(ClusterConfig::new(1, 21), async |cluster, guarantee, _| {
+        replace_expired_roots(cluster, 0..7, &[]);
+        assert_eq!(list_unverified(cluster, guarantee).await, []);
+        cluster.kill([20]);
+        let client = cluster.create_client();
+        let error = client.audit(guarantee, Arc::new(BuiltinRefiner)).await.unwrap_err();
+        assert!(client.is_audit_retriable(guarantee, &error), "{error}");
+    });
 }
 
 #[test]
 fn refilled_validators_do_not_confirm_one_of_two_roots() {
-    run_after_refills(9, 2, async |cluster, guarantee, hash| {
-        // Hosts 5 to 8 name the mapped root, as would three liars and one holder of a second report.
-        for host in 2..5 {
-            cluster.get_host(host).behavior.lock().rewrite = Some(Box::new(|context, message| {
-                if context.kind != kind::FIND_EXPIRED_ROOTS {
-                    return Some(message);
-                }
-                let mut roots: Vec<Vec<SegmentTreeRoot>> = codec::decode(&message).unwrap();
-                roots[0] = vec![[7; 32].into()];
-                Some(codec::encode(&roots))
-            }));
-        }
-        let audit = cluster.create_client().audit(guarantee, Arc::new(BuiltinRefiner)).await;
-        assert_eq!(audit.unwrap().unverified_dependencies, [GuaranteeKey::Package(hash)]);
+    run_after_parent_deletion(ClusterConfig::new(1, 9), async |cluster, guarantee, hash| {
+        // Hosts 4 to 8 name the mapped root, as would three liars and two holders of a second report.
+        // A copy on host 0 would confirm it.
+        replace_expired_roots(cluster, 1..4, &[[7; 32].into()]);
+        refill_hosts(cluster, 1).await;
+        assert_eq!(list_unverified(cluster, guarantee).await, [GuaranteeKey::Package(hash)]);
+    });
+}
+
+#[test]
+fn refilled_validator_does_not_copy_a_root_that_only_a_third_name() {
+    run_after_parent_deletion(ClusterConfig::new(1, 9), async |cluster, guarantee, _| {
+        replace_expired_roots(cluster, 1..6, &[]);
+        refill_hosts(cluster, 1).await;
+        assert_eq!(list_unverified(cluster, guarantee).await.len(), 2);
     });
 }
 
 #[test]
 fn import_by_root_is_verified_after_refills_of_over_a_third() {
-    run_after_refills(9, 5, async |cluster, guarantee, hash| {
-        let audit = cluster.create_client().audit(guarantee, Arc::new(BuiltinRefiner)).await;
-        assert_eq!(audit.unwrap().unverified_dependencies, [GuaranteeKey::Package(hash)]);
+    run_after_parent_deletion(ClusterConfig::new(1, 9), async |cluster, guarantee, hash| {
+        refill_hosts(cluster, 5).await;
+        // These are the replies before a repair.
+        replace_expired_roots(cluster, 0..5, &[]);
+        assert_eq!(list_unverified(cluster, guarantee).await, [GuaranteeKey::Package(hash)]);
     });
 }

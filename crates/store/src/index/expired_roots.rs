@@ -28,6 +28,8 @@ const MAX_UNSAVED_ROW_COUNT: usize = 4 << 20;
 const NO_SECTION: u32 = u32::MAX;
 
 type Row = [u8; ROW_LEN];
+/// A package's hash, core and anchor slot.
+type PackageKey = (Hash, u16, u32);
 
 struct RootsFile {
     table: Table<ROW_LEN>,
@@ -111,6 +113,21 @@ impl ExpiredRoots {
             &self.format_name(section, max_anchor_slot),
             &self.read_rows(section, max_anchor_slot)?,
         )
+    }
+
+    /// Saves `roots` that peers have confirmed, for as long as those of `max_anchor_slot`. Each has its
+    /// package's hash, core and anchor slot, if those are known.
+    pub fn save_confirmed(
+        &self,
+        roots: impl IntoIterator<Item = (Hash, Option<PackageKey>)>,
+        max_anchor_slot: u32,
+    ) -> Result<(), Error> {
+        let mut rows = BTreeSet::new();
+        for (root, package) in roots {
+            self.insert_rows(&mut rows, root, package);
+        }
+        let _writing = self.saved_counts.lock();
+        self.write_rows(&self.format_name(NO_SECTION, max_anchor_slot), &Vec::from_iter(rows))
     }
 
     /// Removes the files whose anchors are all before `anchor_slot_end`, and opens any other that
@@ -221,17 +238,26 @@ impl ExpiredRoots {
             let (package_hash, root) = (record.entry.package_hash, record.entry.segments_root);
             // A relocated section also has retained records.
             if record.shard_index().is_some() && record.entry.anchor_slot <= max_anchor_slot {
-                let mut dated_root = root;
-                dated_root[..4].copy_from_slice(&(!record.entry.anchor_slot).to_be_bytes());
-                let matching_key =
-                    self.to_matching_key(package_hash, record.entry.core, record.entry.anchor_slot);
-                rows.insert(self.encode_row(matching_key, root));
-                rows.insert(self.encode_row(Key::Package(package_hash), root));
-                rows.insert(self.encode_row(Key::SegmentsRoot(root), dated_root));
+                let package = (package_hash, record.entry.core, record.entry.anchor_slot);
+                self.insert_rows(&mut rows, root, Some(package));
             }
             Ok(())
         })?;
         Ok(rows.into_iter().collect())
+    }
+
+    /// A `root` without a `package` gets the anchor slot 0, so that it hides no known one.
+    fn insert_rows(&self, rows: &mut BTreeSet<Row>, root: Hash, package: Option<PackageKey>) {
+        let anchor_slot = package.map_or(0, |(_, _, anchor_slot)| anchor_slot);
+        let mut dated_root = root;
+        dated_root[..4].copy_from_slice(&(!anchor_slot).to_be_bytes());
+        rows.insert(self.encode_row(Key::SegmentsRoot(root), dated_root));
+        if let Some((package_hash, core, _)) = package {
+            rows.insert(
+                self.encode_row(self.to_matching_key(package_hash, core, anchor_slot), root),
+            );
+            rows.insert(self.encode_row(Key::Package(package_hash), root));
+        }
     }
 
     /// Writes the sorted `rows` to the file `name`, together with those of the preceding files that are

@@ -120,3 +120,21 @@ fn roots_that_a_full_disk_refuses_survive_a_restart() {
     let roots = find_roots(&open_store(&disk), &records[0]);
     assert_eq!(roots[0], [records[0].entry.segments_root].into(), "the root is lost");
 }
+
+#[test]
+fn confirmed_roots_survive_a_power_loss_until_they_are_removed() {
+    let (disk, [hash, root, other_root]) = (MemoryFileSystem::new(1), [[1; 32], [2; 32], [3; 32]]);
+    for roots in [vec![(root, Some((hash, 1, 7)))], vec![(root, None), (other_root, None)]] {
+        open_store(&disk).expired_roots().save_confirmed(roots, 9).unwrap();
+        disk.crash();
+    }
+    let store = open_store(&disk);
+    let roots = store.expired_roots();
+    roots.remove_before(9).unwrap();
+    assert_eq!(roots.find_matching_roots(hash, 1, 7).unwrap(), [root].into());
+    assert_eq!(roots.find_matching_roots(hash, 0, 7).unwrap(), [].into());
+    assert_eq!(roots.find_last_anchor(root).unwrap(), Some(7));
+    assert_eq!(roots.find_last_anchor(other_root).unwrap(), Some(0));
+    roots.remove_before(10).unwrap();
+    assert_eq!(count_files(&disk), 0);
+}
