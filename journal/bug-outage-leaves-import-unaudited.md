@@ -6,6 +6,6 @@ An independent tester of long runs found it, with `soak/outage_leaves_import_una
 
 **Fix.** That is now an error, which followers retry. A faulty third cannot cause it for a root that no honest validator has. The lower threshold of `bug-expired-parents-unverified.md` already passes the script, but a further refill brought the bug back. Python raises an error in both cases.
 
-**Test.** The last step of `expired_parents_are_verified_after_refills_of_up_to_a_third`.
+**Test.** `audit_is_retriable_while_a_silent_validator_could_confirm_a_root`.
 
 **Cost.** Such a follower waits until that validator returns or is replaced, or the package expires.

@@ -16,4 +16,6 @@ An independent tester of the custody and audit fixes found it, with `parents/ref
 
 **Cost.** A dependency by hash loses its verdict once over a third of the validators, instead of two thirds, have been refilled or replaced since it expired. `expired_parents_are_verified_after_refills_of_over_a_third` is now that expected failure, and `expired_parents_are_verified_after_refills_of_up_to_a_third` has its other checks.
 
-`parents/short_outage_skips_audit` refills three of six validators, so it now stops at its requirement that `audit` succeeds. Three roots and three empty replies could also come from two liars, the holder of a second report and three refilled holders of the certified one. Its own cause is that of `bug-outage-leaves-import-unaudited.md`.
+`parents/short_outage_skips_audit` refills three of six validators, so it then stopped at its requirement that `audit` succeeds. Three roots and three empty replies could also come from two liars, the holder of a second report and three refilled holders of the certified one. Its own cause is that of `bug-outage-leaves-import-unaudited.md`.
+
+The repair in `bug-outage-after-refills-stalls-audit.md` later made that script and the expected failure pass.
