@@ -21,7 +21,7 @@ use super::{
     Catalog, Synchronizer,
     catalog::to_store_key,
     parents::{CORE_SLOTS_PER_SEARCH_STEP, MAX_REPORT_COUNT, iterate_parent_hashes},
-    progress::load_state,
+    progress::ROOT_REPAIR_STATE,
     revision::CONCURRENT_QUERY_COUNT,
     transfers::Pacer,
 };
@@ -30,8 +30,6 @@ use crate::{
     timing::{PEER_REQUEST_TIMEOUT, REPAIR_TIMEOUT},
 };
 
-/// Whether a repair has yet to end, so that a restart repeats it.
-const PENDING_STATE: &str = "root-repair-pending";
 /// This adds at most one part in this many to `repair_requests_per_slot`.
 const REQUEST_RATE_DIVISOR: u32 = 4;
 /// The delay between attempts doubles from one slot.
@@ -98,9 +96,7 @@ impl Catalog {
 impl Synchronizer {
     pub(super) async fn repair_expired_roots(self: Arc<Self>) {
         let has_gap = || !self.is_history_synced() && self.has_unclosed_expired_slots();
-        let files = self.custody.catalog.store.files().clone();
-        let load = move || load_state(&files, PENDING_STATE) == Some(true);
-        if !has_gap() && !run_blocking(Pool::Short, load).await {
+        if !self.custody.progress.is_root_repair_pending {
             self.wait_until(has_gap).await;
         }
         loop {
@@ -134,7 +130,7 @@ impl Synchronizer {
 
     async fn save_pending_state(&self, is_pending: bool) {
         let files = self.custody.catalog.store.files().clone();
-        let save = move || files.write_state(PENDING_STATE, &codec::encode(&is_pending));
+        let save = move || files.write_state(ROOT_REPAIR_STATE, &codec::encode(&is_pending));
         if let Err(error) = run_blocking(Pool::Short, save).await {
             tracing::warn!(%error, is_pending, "cannot save the state of the root repair");
         }

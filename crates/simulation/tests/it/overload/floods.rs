@@ -108,7 +108,17 @@ fn slow_readers_block_neither_repair_nor_another_reader() {
 
 #[test]
 fn slow_validators_do_not_block_the_imports_of_another() {
-    run_with(ClusterConfig::new(1, 33), async |cluster| {
+    check_import_beside_slow_validators(1);
+}
+
+#[test]
+#[should_panic(expected = "Elapsed")]
+fn slow_validators_do_not_block_imports_with_other_seeds() {
+    (2..=10).for_each(check_import_beside_slow_validators);
+}
+
+fn check_import_beside_slow_validators(seed: u64) {
+    run_with(ClusterConfig::new(seed, 33), async |cluster| {
         let (package, mut streams) = (certify_small(cluster, 0).await, Vec::new());
         let shard = get_shard_request(cluster, &package, 0);
         cluster.wait_slots(1).await;
