@@ -28,6 +28,7 @@ use super::{
     Chain, Peers,
     agreement::has_jumped,
     clock::{BACKOFF, CONCURRENT_QUERY_COUNT},
+    later_rosters::LaterRosters,
 };
 use crate::{
     request::{Call, RequestError},
@@ -40,6 +41,8 @@ const FLOOR_STATE: &str = "time-floor";
 /// After this many rounds without effect, every peer is asked again. Those that could confirm their
 /// time have done so by then.
 const RETRIES_PER_POLL: u32 = 7;
+/// Later rosters are asked only if one of this many peers has its floor in their epochs.
+const SAMPLE_SIZE: usize = 3;
 
 /// Where an earlier run ended.
 pub struct SavedFloor {
@@ -165,6 +168,7 @@ impl FloorKeeper {
         let resume_floor = Mutex::new(saved.floor);
         let this = Arc::new(Self { chain, peers, files, proven_floor, resume_floor });
         supervisor.spawn_service("time floor", this.clone().follow_peers());
+        supervisor.spawn_service("time of later rosters", this.clone().follow_later_rosters());
         supervisor.spawn_service("retention time", this.peers.clone().follow_retention_times());
         supervisor.spawn_service("time floor storage", this.clone().save_periodically());
         this
@@ -195,6 +199,52 @@ impl FloorKeeper {
             sleep(CLOCK_CHECK_INTERVAL).await;
             *self.resume_floor.lock() = self.get_proven_floor();
         }
+    }
+
+    /// Adopts the floor of a later roster, which [`Self::follow_peers`] then confirms with that roster.
+    /// It is a separate task, because stopped validators delay it by `PEER_REQUEST_TIMEOUT`.
+    async fn follow_later_rosters(self: Arc<Self>) {
+        let chain = &self.chain;
+        let (mut rng, mut retry_index) = (chain.create_rng("later rosters"), 0);
+        loop {
+            sleep(CLOCK_CHECK_INTERVAL).await;
+            if chain.agreement.is_confirmed() {
+                continue;
+            }
+            let Some(rosters) = LaterRosters::find_changes(chain) else { continue };
+            let clock = TokioClock::new(chain.now());
+            let sample = self.peers.sample(&mut rng).take(SAMPLE_SIZE).collect();
+            let claims = self.fetch_floors(sample).await;
+            if !claims.values().any(|&floor| rosters.find_later_index(floor).is_some()) {
+                continue;
+            }
+            let floors = self.fetch_floors(rosters.list_peers()).await;
+            // The floors may have passed the end of the records that were known before the poll.
+            if let Some(rosters) = LaterRosters::find_changes(chain)
+                && let Some(floor) = rosters.select_floor(&floors)
+                && floor > chain.now() + MAX_CLOCK_SKEW
+                && !has_jumped(&chain.clock, clock)
+                && !chain.agreement.is_confirmed()
+            {
+                self.set_floor(floor);
+            }
+            retry_index += 1;
+            let peer_count = chain.parameters().validator_count.into();
+            sleep(get_round_delay(chain.parameters(), peer_count, retry_index, chain.own_key))
+                .await;
+        }
+    }
+
+    /// Returns a lower bound on the present floor of each of `peers` that answers.
+    async fn fetch_floors(&self, peers: Vec<PeerDetails>) -> BTreeMap<Public, Duration> {
+        let peer_count = peers.len();
+        let requests = (peers.into_iter())
+            .map(|peer| async move { Some((peer.id.0, self.fetch_reading(&peer).await?)) });
+        let readings =
+            Fanout::new(requests, CONCURRENT_QUERY_COUNT).collect_answers(peer_count).await;
+        let time_ms = to_milliseconds(self.chain.now());
+        let get_floor = |lead_ms| Duration::from_millis(time_ms.saturating_add_signed(lead_ms));
+        readings.into_iter().map(|(key, reading)| (key, get_floor(reading.min_lead_ms))).collect()
     }
 
     /// Asks each peer whose floor is not known to agree, and returns whether that had an effect.

@@ -5,6 +5,7 @@
 //! | `agreement` | Records which readings of the clock peers have confirmed |
 //! | `clock` | Compares the clock with those of peers |
 //! | `floor` | Keeps the time from going back |
+//! | `later_rosters` | Decides whether the validators of later epochs prove a floor |
 //! | `retention` | Counts the running time, without which no data is deleted |
 //! | `retention_poll` | Takes missed running time from peers |
 //! | `schedule` | Follows and serves the schedule records, and keeps the mesh current |
@@ -15,6 +16,7 @@
 mod agreement;
 mod clock;
 mod floor;
+mod later_rosters;
 mod peers;
 mod retention;
 mod retention_poll;

@@ -1,6 +1,6 @@
 //! Holds records in memory that grows with their changes, and not with the size of their rosters.
 
-use std::{ops::Range, sync::Arc};
+use std::{collections::BTreeSet, ops::Range, sync::Arc};
 
 use super::ScheduleError;
 use crate::{
@@ -136,6 +136,12 @@ impl History {
         let versions = &self.validators[usize::from(validator)];
         let indices = versions.find_index(epochs.start)..=versions.find_index(epochs.end - 1);
         versions.0[indices].iter().map(|(_, entry)| entry)
+    }
+
+    pub fn list_validator_changes(&self, after_epoch: EpochIndex) -> Vec<EpochIndex> {
+        let changes = (self.validators.iter())
+            .flat_map(|versions| &versions.0[versions.find_index(after_epoch) + 1..]);
+        BTreeSet::from_iter(changes.map(|&(epoch, _)| epoch)).into_iter().collect()
     }
 
     pub fn get_key_start(&self, validator: ValIndex) -> EpochIndex {

@@ -155,6 +155,11 @@ impl Schedule {
         self.history.read().has_been_authority(key)
     }
 
+    /// Returns the ascending epochs after `after_epoch` in which a validator's entry changes.
+    pub fn list_validator_changes(&self, after_epoch: EpochIndex) -> Vec<EpochIndex> {
+        self.history.read().list_validator_changes(after_epoch)
+    }
+
     /// Returns the epoch from which the last record's key at index `validator` holds that index.
     pub fn get_key_start(&self, validator: ValIndex) -> EpochIndex {
         self.history.read().get_key_start(validator)

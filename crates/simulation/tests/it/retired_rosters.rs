@@ -2,12 +2,12 @@
 
 #![allow(clippy::unwrap_used, reason = "a panic fails the test")]
 
-use std::{sync::Arc, time::Duration};
+use std::{ops::Range, sync::Arc, time::Duration};
 
 use coreguard_client::{Client, ClientConfig, Cursor, Error, PackageFilter};
-use coreguard_protocol::{ChainView, Schedule, Slot, messages::GuaranteeKey};
+use coreguard_protocol::{ChainView, EpochIndex, Schedule, Slot, ValIndex, messages::GuaranteeKey};
 use coreguard_runtime::TokioClock;
-use coreguard_simulation::{Cluster, ClusterConfig, FaultyPeer, HostIndex, TestPackage};
+use coreguard_simulation::{Cluster, ClusterConfig, FaultyPeer, HostIndex, TestPackage, get_peer};
 
 use crate::support::*;
 
@@ -179,5 +179,140 @@ fn client_with_a_slow_clock_works_after_most_validators_of_its_epoch_have_stoppe
         let client = create_client();
         let slot = tokio::time::timeout(timeout, client.wait_for_signable_slot(0)).await.unwrap();
         assert!(slot.unwrap() + 1 >= cluster.get_slot());
+    });
+}
+
+/// The end of the first record in the tests of a time offset. No corrected wall clock reaches it.
+const FIRST_END_EPOCH: EpochIndex = 50;
+const LAST_RECORD_EPOCHS: u32 = 100;
+
+fn run_with_six(scenario: impl AsyncFnOnce(&mut Cluster)) {
+    run_with(ClusterConfig { epoch_count: FIRST_END_EPOCH, ..ClusterConfig::new(1, 6) }, scenario);
+}
+
+/// Creates the offset, replaces one of `indices` per epoch, and stops the predecessors.
+async fn replace_with_offset(cluster: &mut Cluster, indices: Range<ValIndex>) {
+    let successors =
+        Vec::from_iter(indices.clone().map(|index| cluster.replace_validator(index, 1)));
+    let stop_slot = cluster.parameters().get_epoch_start(cluster.schedule.end_epoch() + 3);
+    cluster.append_record(LAST_RECORD_EPOCHS, |_| {});
+    cluster.publish_schedule().await;
+    let peers = Vec::from_iter((0..6).map(|index| get_peer(cluster.get_holder(index, stop_slot))));
+    cluster.hosts.iter_mut().for_each(|host| host.settings.bootstrap_peers = peers.clone());
+    cluster.set_clocks_ahead(cluster.parameters().get_epoch_start(FIRST_END_EPOCH - 2));
+    cluster.restart(successors).await;
+    cluster.wait_for_slot(stop_slot).await;
+    cluster.set_clocks_ahead(0);
+    cluster.kill(indices);
+    cluster.wait_slots(2).await;
+}
+
+async fn restart_empty(cluster: &mut Cluster, hosts: Range<HostIndex>) {
+    hosts.clone().for_each(|host| cluster.wipe_disk(host));
+    cluster.restart(hosts).await;
+}
+
+/// Lets `hosts` claim a floor that is `lead_epochs` ahead of the true wall clock.
+fn start_liars(cluster: &mut Cluster, hosts: &[HostIndex], lead_epochs: u32) -> Vec<FaultyPeer> {
+    let parameters = cluster.parameters();
+    let lead = parameters.slot_duration() * parameters.get_epoch_start(lead_epochs);
+    Vec::from_iter(hosts.iter().map(|&host| {
+        cluster.get_host(host).set_clock_offset(lead.as_millis() as i64);
+        FaultyPeer::start(cluster, host)
+    }))
+}
+
+async fn assert_stays_in_first_record(cluster: &Cluster, host: HostIndex) {
+    let end_slot = cluster.parameters().get_epoch_start(FIRST_END_EPOCH);
+    let get_status = |cluster: &Cluster| cluster.get_host(host).get_status().unwrap();
+    let has_moved = cluster.wait_until(24, |cluster| get_status(cluster).slot >= end_slot).await;
+    assert!(!has_moved, "liars have moved the time of host {host}");
+    assert_eq!(get_status(cluster).sync.schedule_end_epoch, cluster.schedule.end_epoch());
+}
+
+fn check_restore(replaced_count: ValIndex, restored_hosts: Range<HostIndex>) {
+    run_with_six(async |cluster| {
+        replace_with_offset(cluster, 0..replaced_count).await;
+        restart_empty(cluster, restored_hosts).await;
+        assert!(cluster.wait_until_signing(6).await, "a restored validator does not sign");
+        certify_small(cluster, 0).await;
+    });
+}
+
+#[test]
+fn empty_disks_take_the_offset_from_a_later_roster() {
+    check_restore(2, 4..6);
+    check_restore(3, 5..6);
+    check_restore(4, 5..7);
+}
+
+#[test]
+#[should_panic(expected = "a restored validator does not sign")]
+fn empty_disk_takes_the_offset_after_all_its_peers_were_replaced() {
+    check_restore(5, 5..6);
+}
+
+#[test]
+fn future_roster_moves_no_time() {
+    // The future validators lie during an outage, and then with a third of the current ones.
+    for (current_liars, stopped_hosts) in [(0..0, 0..5), (0..0, 0..4), (3..5, 0..1)] {
+        run_with_six(async |cluster| {
+            let mut liars = Vec::from_iter((0..3).map(|index| cluster.replace_validator(index, 1)));
+            cluster.append_record(LAST_RECORD_EPOCHS, |_| {});
+            cluster.publish_schedule().await;
+            cluster.wait_slots(2).await;
+            liars.extend(current_liars);
+            let _peers = start_liars(cluster, &liars, FIRST_END_EPOCH + 10);
+            cluster.kill(stopped_hosts);
+            cluster.restart([5]).await;
+            assert_stays_in_first_record(cluster, 5).await;
+        });
+    }
+}
+
+#[test]
+fn third_of_liars_moves_no_time() {
+    run_with_six(async |cluster| {
+        replace_with_offset(cluster, 0..3).await;
+        let _peers = start_liars(cluster, &[3, 4], FIRST_END_EPOCH + 50);
+        cluster.kill(6..9);
+        restart_empty(cluster, 5..6).await;
+        assert_stays_in_first_record(cluster, 5).await;
+    });
+}
+
+#[test]
+fn third_of_liars_does_not_raise_the_adopted_floor() {
+    run_with_six(async |cluster| {
+        replace_with_offset(cluster, 0..3).await;
+        let _peers = start_liars(cluster, &[3, 4], FIRST_END_EPOCH + 50);
+        restart_empty(cluster, 5..6).await;
+        cluster.wait_slots(6).await;
+        assert!(cluster.get_host(5).get_status().unwrap().slot.abs_diff(cluster.get_slot()) <= 1);
+    });
+}
+
+/// Host 5 cannot tell whether the roster of hosts 4, 6 and 7 is retired, since its successor is silent.
+#[test]
+fn roster_that_may_be_retired_moves_no_time() {
+    run_with_six(async |cluster| {
+        replace_with_offset(cluster, 0..2).await;
+        (0..2).for_each(|index| _ = cluster.replace_validator(index, LAST_RECORD_EPOCHS));
+        cluster.kill(cluster.list_running_hosts());
+        let _peers = start_liars(cluster, &[4, 6, 7], FIRST_END_EPOCH + 50);
+        restart_empty(cluster, 5..6).await;
+        assert_stays_in_first_record(cluster, 5).await;
+    });
+}
+
+#[test]
+#[should_panic(expected = "liars have moved the time of host 5")]
+fn retired_roster_of_the_wall_clock_moves_no_time() {
+    run_with_six(async |cluster| {
+        replace_with_offset(cluster, 0..3).await;
+        cluster.kill(cluster.list_running_hosts());
+        let _peers = start_liars(cluster, &[0, 1, 2], FIRST_END_EPOCH + 50);
+        restart_empty(cluster, 5..6).await;
+        assert_stays_in_first_record(cluster, 5).await;
     });
 }
