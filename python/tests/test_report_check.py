@@ -3,6 +3,7 @@
 import asyncio
 from contextlib import asynccontextmanager, suppress
 from dataclasses import replace
+from unittest.mock import AsyncMock
 
 import pytest
 from harness import generate_data, run_cli, sign_report, start_devnet
@@ -21,6 +22,7 @@ from coreguard.check import ReportChecker
 from coreguard.codec import encode_blob
 from coreguard.merkle import split_segments
 from coreguard.refine import compute_roots
+from coreguard.search import find_guarantee
 
 
 @pytest.mark.parametrize("validator_count", [6, 9, 33, 99, 1023])
@@ -118,3 +120,25 @@ async def test_report_is_checked_after_its_parent_has_been_deleted() -> None:
                 while await client.find_guarantee(parent.package_hash):
                     await asyncio.sleep(0.5)
             assert (await client.submit_package(package)).report == report
+
+
+async def test_check_waits_for_a_parent_that_is_unknown_at_first(
+    devnet, client, receipt, monkeypatch
+):
+    errors = [UnavailableError("the parent is unknown") for _ in range(3)]
+
+    async def find_late_guarantee(peers, package_hash):
+        if errors:
+            raise errors.pop()
+        return await find_guarantee(peers, package_hash)
+
+    monkeypatch.setattr("coreguard.check.find_guarantee", find_late_guarantee)
+    monkeypatch.setattr(
+        "coreguard.check.fetch_expired_root", AsyncMock(side_effect=UnavailableError("unknown"))
+    )
+    parent = receipt.report
+    package = devnet.build_package(
+        0, b"early", imports=[Import(parent.package_hash, 0, is_by_package=True)]
+    )
+    report = (await client.submit_package(package)).report
+    assert dict(report.mappings) == {parent.package_hash: parent.segments_root}

@@ -90,6 +90,7 @@ class ReportChecker:
         self, receipt: Receipt, report: Awaitable[Report], deadline: float, *, is_computed: bool
     ) -> None:
         expected: Report | None
+        last_error: UnavailableError | None = None
         try:
             async with asyncio.timeout_at(deadline):
                 try:
@@ -97,9 +98,17 @@ class ReportChecker:
                 except CoreguardError:
                     if not is_computed:
                         raise
-                    expected = await self._compute_from_bundle(receipt.report)
+                    while True:
+                        try:
+                            expected = await self._compute_from_bundle(receipt.report)
+                            break
+                        except UnavailableError as error:
+                            # Validators deny a guaranteed parent until their shards arrive.
+                            last_error = error
+                        await asyncio.sleep(self._peers.network.parameters.slot_ms / 2000)
         except (CoreguardError, TimeoutError) as error:
-            cause = UnavailableError(f"it is certified, but its report was not checked: {error!r}")
+            reason = last_error if last_error and isinstance(error, TimeoutError) else error
+            cause = UnavailableError(f"it is certified, but its report was not checked: {reason!r}")
             raise OutcomeUnknownError(self._package.hash, cause) from error
         if expected != receipt.report:
             # A guarantor that already has the bundle ignores the upload, even a corrupt one.
