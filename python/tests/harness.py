@@ -166,7 +166,7 @@ class Deployment:
     def get_guarantor_indices(self, core):
         return list(self.network.get_guarantors(core, self.network.parameters.get_current_slot()))
 
-    async def wait_for_slot(self, slot):
+    async def wait_for_slot(self, slot: int) -> None:
         while self.network.parameters.get_current_slot() < slot:
             await asyncio.sleep(0.1)
 

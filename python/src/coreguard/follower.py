@@ -11,6 +11,7 @@ from typing import Self
 
 from .clock import fetch_confirmed_slot, sync_clock
 from .cursor import Cursor
+from .deferral import DeferredImporters
 from .disputes import ReturnedPackages
 from .errors import ExpiredCursorError, UnavailableError
 from .listing import Listing, count_holders
@@ -66,6 +67,8 @@ class Follower:
         # The first anchor slot that the last pass found unsettled, or with an unconfirmed package.
         self._first_waiting_slot = 0
         self._next_revisited_slot = 0
+        # How far the local clock was ahead of the validators' in the last complete pass.
+        self._clock_lead_slots = 0
         self._guarantees = self._run_passes()
 
     @property
@@ -157,6 +160,7 @@ class Follower:
         cursor, closed_end_slot = self._cursor, closed.end_slot
         listing = Listing(self._peers, cursor.cores, cursor.is_new, is_complete=is_complete)
         sealed_positions = sorted(closed.positions, reverse=True)
+        deferred = DeferredImporters(self._peers, self._clock_lead_slots)
         async for guarantees, end_slot in listing.fetch_batches(slots, closed_end_slot):
             # The caller may have paused since the previous batch for longer than retention.
             expired_slot = self._find_expired_slot(self._parameters.get_current_slot())
@@ -172,13 +176,14 @@ class Follower:
                     self._cursor = self._cursor.mark_undecided(position)
                 else:
                     closed_end_slot = min(closed_end_slot, position.anchor_slot)
-            async for guarantee in self._select_certified(guarantees, closed_end_slot):
+            async for guarantee in self._select_certified(guarantees, closed_end_slot, deferred):
                 yield guarantee
             self._cursor = self._cursor.advance_boundary(min(end_slot, closed_end_slot))
 
     async def _apply_retention(self) -> int:
         """Drops what has expired by a quorum's floors, and returns the slot of those floors."""
         confirmed_slot = await fetch_confirmed_slot(self._peers, needs_quorum=True)
+        self._clock_lead_slots = self._parameters.get_current_slot() - confirmed_slot
         first_required_slot = skip_expiring_slots(self._parameters, range(0), confirmed_slot).start
         if self._is_starting:
             self._first_required_slot = first_required_slot
@@ -291,7 +296,10 @@ class Follower:
                 yield guarantee
 
     async def _select_certified(
-        self, guarantees: Mapping[Position, Guarantee], closed_end_slot: int
+        self,
+        guarantees: Mapping[Position, Guarantee],
+        closed_end_slot: int,
+        deferred: DeferredImporters,
     ) -> AsyncIterator[Guarantee]:
         candidates = [p for p, each in guarantees.items() if self._cursor.has_builder(each.report)]
         counts = await count_holders(self._peers, candidates)
@@ -317,6 +325,9 @@ class Follower:
                     and counts[position].decide_certified(self._parameters) is None
                 ):
                     self._first_waiting_slot = min(self._first_waiting_slot, slot)
+            # The boundary passes a closed slot, so that must leave no package to a later pass.
+            if slot >= closed_end_slot:
+                certified = await deferred.select_ready(certified, guarantees, self._cursor)
             for guarantee in await self._prepare_slot(certified, repetitions):
                 yield guarantee
 

@@ -30,6 +30,8 @@ _PREDECESSOR_TIMEOUT_SECS = 5.0
 _STRAGGLER_TIMEOUT_SECS = 0.5
 # Seals name the reports that these listers omit.
 _MAX_SEALED_LISTER_COUNT = 16
+# The most guarantees that are copied from one guarantor, which can list any number of positions.
+_MAX_COPIED_COUNT = 64
 
 
 @dataclass(frozen=True)
@@ -213,6 +215,21 @@ async def _fetch_listed(
         return done.pop().result()
     finally:
         await cancel_tasks(tasks)
+
+
+async def request_unknown_guarantees(
+    peers: Peers,
+    connection: Connection,
+    core: int,
+    slot: int,
+    is_unknown: Callable[[Position], bool],
+) -> list[Guarantee]:
+    """Returns the first guarantees of `core` and `slot` that one validator lists, synced or not."""
+    page = await _request_page(connection, core, range(slot, slot + 1), None, needs_sync=False)
+    hashes = [each.report_hash for each in page if is_unknown(each)][:_MAX_COPIED_COUNT]
+    lookups = await request_lookups(peers, connection, KeyKind.REPORT_HASH, hashes)
+    found = (each for guarantees in lookups for each in guarantees)
+    return [each for each in found if (each.report.core, each.report.anchor_slot) == (core, slot)]
 
 
 async def count_holders(peers: Peers, positions: Sequence[Position]) -> dict[Position, HolderCount]:

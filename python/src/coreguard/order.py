@@ -11,6 +11,7 @@ from .errors import InvalidDataError, UnavailableError
 from .expired_roots import has_deleted_exporter
 from .listing import count_holders
 from .lookup import KeyKind, fetch_guarantee
+from .package import PackageHeader
 from .peers import Peers
 from .receipt import Guarantee
 from .report import Report
@@ -29,9 +30,7 @@ async def sort_by_imports(
     """Raises `UnavailableError` if the order depends on a package that does not arrive."""
     pending = dict(enumerate(each.report for each in guarantees))
     sources = [
-        await _fetch_sources(peers, each)
-        if any(_may_import(each.report, other) for other in pending.values())
-        else {}
+        await _fetch_sources(peers, each) if may_import_any(each.report, pending.values()) else {}
         for each in guarantees
     ]
 
@@ -95,6 +94,13 @@ async def sort_by_imports(
         ranks[pending.pop(index).segments_root] = _MAX_EXPORTER_RANK
         ordered.append(guarantees[index])
     return ordered
+
+
+async def has_earlier_exporter(
+    peers: Peers, root: bytes, pending: Collection[Report], cursor: Cursor
+) -> bool:
+    """Returns whether a package with `root` surely precedes `pending`, which have one slot."""
+    return await _rank_exporters(peers, root, pending, cursor) == _MAX_EXPORTER_RANK
 
 
 async def _rank_exporters(
@@ -205,6 +211,10 @@ def _may_be_descendant(exporter: Report, slot: int) -> bool:
     return exporter.anchor_slot == slot and any(each.import_count for each in exporter.digests)
 
 
+def may_import_any(report: Report, others: Collection[Report]) -> bool:
+    return any(_may_import(report, other) for other in others)
+
+
 def _may_import(report: Report, other: Report) -> bool:
     # An authorizer hash covers the core, so it tells builders apart only within one core.
     may_share_builder = report.core != other.core or report.authorizer_hash == other.authorizer_hash
@@ -215,18 +225,24 @@ def _may_import(report: Report, other: Report) -> bool:
     )
 
 
-async def _fetch_sources(peers: Peers, guarantee: Guarantee) -> dict[bytes, KeyKind]:
+async def fetch_retained_header(peers: Peers, guarantee: Guarantee) -> PackageHeader | None:
+    """Returns `None` if the package has expired, or is proven not to be in the bundle."""
     anchor_slot = guarantee.report.anchor_slot
     try:
-        header = await fetch_header(peers, await peers.fetch_holders(anchor_slot), guarantee)
+        return await fetch_header(peers, await peers.fetch_holders(anchor_slot), guarantee)
     except InvalidDataError:
         # A false report has no package, and must not block the follower.
-        return {}
+        return None
     except UnavailableError:
         if await fetch_confirmed_slot(peers) < peers.network.parameters.get_retention_end_slot(
             anchor_slot
         ):
             raise
+        return None
+
+
+async def _fetch_sources(peers: Peers, guarantee: Guarantee) -> dict[bytes, KeyKind]:
+    if not (header := await fetch_retained_header(peers, guarantee)):
         return {}
     return {
         each.source: KeyKind.PACKAGE_HASH if each.is_by_package else KeyKind.SEGMENTS_ROOT

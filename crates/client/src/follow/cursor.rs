@@ -26,11 +26,13 @@ pub struct PackageFilter {
 
 impl PackageFilter {
     pub(super) fn is_match(&self, guarantee: &VerifiedGuarantee) -> bool {
-        self.builder.is_none_or(|builder| {
-            let authorizer = BuilderAuthorizer { core: guarantee.core(), builder };
-            authorizer.hash() == guarantee.report().authorizer_hash
-        })
+        self.builder.is_none_or(|builder| has_builder(guarantee, builder))
     }
+}
+
+pub(super) fn has_builder(guarantee: &VerifiedGuarantee, builder: Public) -> bool {
+    let authorizer = BuilderAuthorizer { core: guarantee.core(), builder };
+    authorizer.hash() == guarantee.report().authorizer_hash
 }
 
 /// A follower's position, which converts to and from text.

@@ -6,6 +6,7 @@
 
 mod ancestry;
 mod cursor;
+mod deferral;
 mod disputes;
 mod order;
 mod repetitions;
@@ -571,12 +572,17 @@ impl Follower {
                 None => {}
             }
         }
-        let Selection { accepted, disputed, rejected } =
+        let Selection { mut accepted, disputed, rejected } =
             self.returned.select_reports(&self.client, selected).await?;
-        self.certified = OrderedPackages::fetch(&self.client, &self.cursor, accepted).await;
-        self.disputed = disputed;
         rejected.iter().for_each(|guarantee| self.cursor.mark_finished(guarantee.into()));
         rejected.iter().for_each(|guarantee| _ = self.candidates.remove(&guarantee.into()));
+        let accepted_count = accepted.len();
+        self.defer_importers(&mut accepted).boxed().await;
+        if accepted.len() < accepted_count {
+            self.scatter_deadline = Instant::now() + self.client.parameters().slot_duration();
+        }
+        self.certified = OrderedPackages::fetch(&self.client, &self.cursor, accepted).await;
+        self.disputed = disputed;
         self.candidates.retain(|position, _| !self.certified.contains(position));
         Ok(uncertified)
     }

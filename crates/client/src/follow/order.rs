@@ -345,6 +345,20 @@ impl History<'_> {
     }
 }
 
+/// Returns whether a package of `key` surely precedes those of `pending` that have `anchor_slot`.
+pub(super) async fn has_earlier_exporter(
+    client: &Client,
+    cursor: &Cursor,
+    pending: &[VerifiedGuarantee],
+    key: GuaranteeKey,
+    anchor_slot: Slot,
+) -> bool {
+    let entries = pending.iter().map(|each| (each.into(), (each.clone(), BTreeSet::new())));
+    let pending = PendingPackages(entries.collect());
+    let history = History { client, cursor, batch: &BTreeSet::new() };
+    pending.rank_exporters(&history, key, anchor_slot).await == MAX_EXPORTER_RANK
+}
+
 fn may_be_descendant(exporter: &VerifiedGuarantee, anchor_slot: Slot) -> bool {
     exporter.anchor_slot() == anchor_slot && exporter.count_imports() > 0
 }
@@ -385,7 +399,7 @@ async fn fetch_certified_import_keys(
 
 /// Returns the keys that the package of `guarantee` imports from. It retries until the package
 /// arrives, has expired, or is proven not to be in the bundle.
-async fn fetch_import_keys(
+pub(super) async fn fetch_import_keys(
     client: &Client,
     guarantee: &VerifiedGuarantee,
 ) -> BTreeSet<GuaranteeKey> {

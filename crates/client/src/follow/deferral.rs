@@ -1,0 +1,157 @@
+//! Defers a certified importer while its exporter is only guaranteed.
+//!
+//! An importer waits only for its own builder's packages, and only until its anchor slot is settled.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use coreguard_network::TrafficClass;
+use coreguard_protocol::{
+    ChainView, PeerDetails, Slot, VerifiedGuarantee,
+    messages::{GuaranteeKey, ListPosition, ListRequest},
+};
+use coreguard_request::{Fanout, methods::ListGuarantees};
+use futures::{FutureExt, StreamExt, future::join_all, stream};
+use tokio::time::timeout;
+
+use super::{
+    Follower,
+    cursor::has_builder,
+    order::{MAX_CONCURRENT_FETCHES, fetch_import_keys, has_earlier_exporter},
+};
+
+/// Two of a group's three guarantors sign a report, so any two answers include a signer's.
+const GROUP_ANSWER_COUNT: usize = 2;
+const GROUP_TIMEOUT: Duration = Duration::from_secs(2);
+/// The most guarantees that are copied from one guarantor, which can list any number of positions.
+const MAX_COPIED_COUNT: usize = 64;
+
+impl Follower {
+    /// Removes from `certified`, which are still candidates, those that import from an uncertified
+    /// package of their slot, or from one that is removed.
+    pub(super) async fn defer_importers(&mut self, certified: &mut Vec<VerifiedGuarantee>) {
+        let slot = self.client.get_current_slot().saturating_sub(self.clock_lead_slots);
+        let first_slot = self.client.parameters().get_settled_anchor_end(slot);
+        let mut importers = certified.clone();
+        importers.retain(|each| each.anchor_slot() >= first_slot && each.count_imports() > 0);
+        let anchor_slots = importers.iter().map(VerifiedGuarantee::anchor_slot);
+        let Some((min_slot, max_slot)) = anchor_slots.clone().min().zip(anchor_slots.max()) else {
+            return;
+        };
+        self.add_candidates(self.list_at_guarantors(min_slot, max_slot, slot).boxed().await);
+        let mut uncertified =
+            BTreeMap::from_iter(self.candidates.range(ListPosition::from_slot(min_slot)..));
+        certified.iter().for_each(|each| _ = uncertified.remove(&ListPosition::from(each)));
+        let mut exporters = Vec::from_iter(uncertified.into_values().cloned());
+        let (batch, mut is_direct) = (certified.clone(), true);
+        let mut cached_keys = vec![None; importers.len()];
+        while !exporters.is_empty() {
+            let mut checks = Vec::new();
+            for (importer, keys) in importers.iter().zip(&mut cached_keys) {
+                let batch = is_direct.then_some(&batch[..]);
+                checks.push(self.is_waiting(importer, keys, &exporters, batch).boxed());
+            }
+            let results: Vec<_> =
+                stream::iter(checks).buffered(MAX_CONCURRENT_FETCHES).collect().boxed().await;
+            (exporters, is_direct) = (Vec::new(), false);
+            for index in (0..results.len()).rev().filter(|&index| results[index]) {
+                cached_keys.remove(index);
+                certified.retain(|each| each.report_hash() != importers[index].report_hash());
+                exporters.push(importers.remove(index));
+            }
+        }
+    }
+
+    /// Returns whether `importer` imports from one of its builder's `exporters`. Those are uncertified
+    /// if there is a `certified_batch`, and otherwise deferred.
+    async fn is_waiting(
+        &self,
+        importer: &VerifiedGuarantee,
+        cached_keys: &mut Option<Vec<GuaranteeKey>>,
+        exporters: &[VerifiedGuarantee],
+        certified_batch: Option<&[VerifiedGuarantee]>,
+    ) -> bool {
+        let (client, slot) = (&self.client, importer.anchor_slot());
+        let slots = if certified_batch.is_some() { slot..=slot } else { 0..=slot };
+        let mut exporters = Vec::from_iter(exporters);
+        exporters.retain(|each| slots.contains(&each.anchor_slot()));
+        if exporters.is_empty() {
+            return false;
+        }
+        // An authorizer hash covers the core, so it tells builders apart only within one core.
+        let builder = match exporters.iter().any(|each| each.core() != importer.core()) {
+            true => client.find_builder(importer).await,
+            false => None,
+        };
+        exporters.retain(|each| {
+            each.report().authorizer_hash == importer.report().authorizer_hash
+                || builder.is_some_and(|builder| has_builder(each, builder))
+        });
+        if !exporters.is_empty() && cached_keys.is_none() {
+            *cached_keys = Some(Vec::from_iter(fetch_import_keys(client, importer).await));
+        }
+        for &key in cached_keys.as_deref().unwrap_or_default() {
+            if !exporters.iter().any(|each| key.is_match(each)) {
+                continue;
+            }
+            // An uncertified package that repeats an earlier root may descend from `importer`.
+            let (GuaranteeKey::SegmentsRoot(_), Some(batch)) = (key, certified_batch) else {
+                return true;
+            };
+            if !has_earlier_exporter(client, &self.cursor, batch, key, slot).await {
+                return true;
+            }
+        }
+        false
+    }
+
+    /// Returns the unknown guarantees of the anchor slots `min_slot..=max_slot` that their guarantors
+    /// list. Other validators list a package only once their shard has arrived.
+    async fn list_at_guarantors(
+        &self,
+        min_slot: Slot,
+        max_slot: Slot,
+        current_slot: Slot,
+    ) -> Vec<VerifiedGuarantee> {
+        let (client, mut groups) = (&self.client, BTreeMap::new());
+        for slot in min_slot..=current_slot.max(max_slot) {
+            let epoch_index = client.parameters().get_epoch_index(slot);
+            let Some(epoch) = client.schedule.get_epoch(epoch_index) else { continue };
+            for &core in &self.cursor.filter().cores {
+                let Some(group) = epoch.get_guarantors(core, slot) else { continue };
+                let peers = group.map(|index| epoch.get_validator(index).to_peer());
+                groups.insert((core, epoch_index, group), peers);
+            }
+        }
+        let listings = groups.into_iter().map(|((core, ..), peers)| async move {
+            let (core, end_slot) = (Some(core), max_slot.saturating_add(1));
+            let request = ListRequest { first_slot: min_slot, end_slot, core, after: None };
+            let copies = peers.map(|peer| {
+                let copy = self.copy_unknown_guarantees(peer, request);
+                async move { timeout(GROUP_TIMEOUT, copy).await.ok()? }.boxed()
+            });
+            Fanout::all(copies).collect_answers(GROUP_ANSWER_COUNT).boxed().await
+        });
+        join_all(listings).await.into_iter().flatten().flatten().collect()
+    }
+
+    async fn copy_unknown_guarantees(
+        &self,
+        peer: PeerDetails,
+        request: ListRequest,
+    ) -> Option<Vec<VerifiedGuarantee>> {
+        let page = self.client.call::<ListGuarantees>(peer.clone(), &request).await.ok()?;
+        let unknown = page.entries.iter().filter(|position| !self.is_known(position));
+        let hashes = Vec::from_iter(unknown.take(MAX_COPIED_COUNT).map(|each| each.report_hash));
+        if hashes.is_empty() {
+            return Some(Vec::new());
+        }
+        let mut found =
+            self.client.recovery.copy_guarantees(&peer, &hashes, TrafficClass::Reads).await.ok()?;
+        // A liar can list a finished report under another anchor slot.
+        found.retain(|each| {
+            (request.first_slot..request.end_slot).contains(&each.anchor_slot())
+                && !self.is_known(&each.into())
+        });
+        Some(found)
+    }
+}
