@@ -58,6 +58,26 @@ impl Client {
         self.audit_within_limit(guarantee, refiner, &mut 0).await
     }
 
+    /// As [`Self::audit`], but waits for a dependency whose shards may still be in transfer. That
+    /// ends when the slot after the one in which `guarantee` was signed is settled.
+    pub async fn audit_until_settled(
+        &self,
+        guarantee: &VerifiedGuarantee,
+        refiner: Arc<dyn Refiner>,
+    ) -> Result<Audit, Error> {
+        // A parent can have a later anchor than its child, and its guarantors' clocks can be ahead.
+        let settled_slot = self.parameters().get_settled_slot(guarantee.slot().saturating_add(1));
+        let mut checked_slot = self.get_current_slot();
+        let mut audit = self.audit(guarantee, refiner.clone()).await?;
+        while !audit.unverified_dependencies.is_empty() && checked_slot < settled_slot {
+            sleep(self.parameters().slot_duration()).await;
+            checked_slot = self.get_current_slot();
+            audit.unverified_dependencies =
+                self.audit_dependencies(&audit.bundle, &refiner, &mut 0).await?;
+        }
+        Ok(audit)
+    }
+
     /// Returns whether an audit of `guarantee` with the built-in refiner may succeed after `error`.
     pub fn is_audit_retriable(&self, guarantee: &VerifiedGuarantee, error: &Error) -> bool {
         let is_unknown_program = matches!(error, Error::Report(ReportError::Refine(failure)) if failure.is_unknown_program());

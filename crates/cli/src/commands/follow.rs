@@ -139,7 +139,7 @@ async fn describe_package(
         return Ok((report, "certified"));
     }
     loop {
-        let error = match client.audit(guarantee, Arc::new(BuiltinRefiner)).await {
+        let error = match client.audit_until_settled(guarantee, Arc::new(BuiltinRefiner)).await {
             Ok(audit) => {
                 let is_complete = audit.unverified_dependencies.is_empty();
                 let status = if is_complete { "audited" } else { "unaudited" };

@@ -116,3 +116,25 @@ fn importer_waits_only_for_its_own_builder_and_until_its_slot_is_settled() {
         assert_eq!(collect_hashes(cluster, &mut follower, slot_count).await, hashes[1..]);
     });
 }
+
+#[test]
+fn audit_waits_for_a_parent_until_its_slot_is_settled() {
+    for is_scattered in [true, false] {
+        run(async |cluster| {
+            let (sender, parent) = (ShardSender::start(cluster), prepare_small(cluster, 0));
+            let child = prepare_importer(cluster, 1, parent.hash());
+            sender.push_to_all(cluster, &child).await;
+            let (client, guarantee) =
+                (cluster.create_client(), sign_guarantee(cluster, child.report.clone()));
+            let audit =
+                client.audit_until_settled(&guarantee, Arc::new(coreguard_refine::BuiltinRefiner));
+            let (audit, ()) = tokio::join!(Box::pin(audit), async {
+                cluster.wait_slots(3).await;
+                if is_scattered {
+                    sender.push_to_all(cluster, &parent).await;
+                }
+            });
+            assert_eq!(audit.unwrap().unverified_dependencies.is_empty(), is_scattered);
+        });
+    }
+}
