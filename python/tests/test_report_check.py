@@ -21,6 +21,7 @@ from coreguard import (
 from coreguard.check import ReportChecker
 from coreguard.codec import encode_blob
 from coreguard.merkle import split_segments
+from coreguard.parent_roots import ParentRoots
 from coreguard.refine import compute_roots
 from coreguard.search import find_guarantee
 
@@ -132,9 +133,10 @@ async def test_check_waits_for_a_parent_that_is_unknown_at_first(
             raise errors.pop()
         return await find_guarantee(peers, package_hash)
 
-    monkeypatch.setattr("coreguard.check.find_guarantee", find_late_guarantee)
+    monkeypatch.setattr("coreguard.parent_roots.find_guarantee", find_late_guarantee)
     monkeypatch.setattr(
-        "coreguard.check.fetch_expired_root", AsyncMock(side_effect=UnavailableError("unknown"))
+        "coreguard.parent_roots.fetch_expired_root",
+        AsyncMock(side_effect=UnavailableError("unknown")),
     )
     parent = receipt.report
     package = devnet.build_package(
@@ -142,3 +144,58 @@ async def test_check_waits_for_a_parent_that_is_unknown_at_first(
     )
     report = (await client.submit_package(package)).report
     assert dict(report.mappings) == {parent.package_hash: parent.segments_root}
+
+
+@pytest.fixture
+def unconfirmed_parents(monkeypatch):
+    """Makes lookups and shard reads of parents fail, as if only their signers held them."""
+    for name in [
+        "parent_roots.find_guarantee",
+        "parent_roots.fetch_expired_root",
+        "bundle.fetch_bundle",
+    ]:
+        monkeypatch.setattr(
+            f"coreguard.{name}", AsyncMock(side_effect=UnavailableError("too few holders"))
+        )
+
+
+@pytest.mark.usefixtures("unconfirmed_parents")
+async def test_parents_that_too_few_validators_hold_are_refined(devnet, client):
+    parent = (await client.submit_package(devnet.build_package(0, b"unconfirmed"))).report
+    for data in [b"child", b"grandchild"]:
+        imports = [Import(parent.package_hash, 0, is_by_package=True)]
+        report = (
+            await client.submit_package(devnet.build_package(0, data, imports=imports))
+        ).report
+        assert dict(report.mappings) == {parent.package_hash: parent.segments_root}
+        parent = report
+
+
+@pytest.mark.usefixtures("unconfirmed_parents")
+async def test_invented_report_of_a_parent_gives_no_root(devnet, client, monkeypatch):
+    receipt = await client.submit_package(devnet.build_package(0, b"invented"))
+    encoding = receipt.report.encoding.replace(receipt.report.segments_root, bytes(32))
+    forged = verify_receipt(devnet.network, sign_report(devnet, receipt, encoding))
+    guarantees, hashes = [forged.guarantee], [receipt.report.package_hash]
+    monkeypatch.setattr(
+        "coreguard.parent_roots.request_guarantees", AsyncMock(return_value=guarantees)
+    )
+    with pytest.raises(UnavailableError, match="too few holders"):
+        await ParentRoots(client._peers, should_refine=True).fetch_mappings(hashes)
+    guarantees.append(receipt.guarantee)
+    mappings = await ParentRoots(client._peers, should_refine=True).fetch_mappings(hashes)
+    assert list(mappings.values()) == [receipt.report.segments_root]
+
+
+@pytest.mark.xfail(raises=UnavailableError, strict=True, reason="a known issue in the README")
+@pytest.mark.usefixtures("unconfirmed_parents")
+async def test_root_of_an_uncertified_parent_outlasts_its_bundle(devnet, client, monkeypatch):
+    parent = (await client.submit_package(devnet.build_package(0, b"evicted"))).report
+    monkeypatch.setattr(
+        "coreguard.parent_roots.fetch_cached_bundle",
+        AsyncMock(side_effect=UnavailableError("evicted")),
+    )
+    roots = ParentRoots(client._peers, should_refine=True)
+    assert await roots.fetch_mappings([parent.package_hash]) == {
+        parent.package_hash: parent.segments_root
+    }

@@ -7,10 +7,12 @@ from dataclasses import dataclass, field
 from .codec import Reader, decode_exact, encode_int
 from .erasure import recover_data_shards
 from .errors import InvalidDataError
+from .limits import MAX_BUNDLE_SIZE
 from .merkle import MAX_PROOF_LENGTH, SEGMENT_SIZE, Segment, compute_root_from_bundle_shard
-from .network import Network
+from .network import Network, Validator
 from .package import PackageHeader, read_bundle_header, read_extrinsics
 from .peers import Holder, Peers
+from .receipt import Guarantee
 from .report import Report
 from .transport import Connection
 
@@ -74,3 +76,20 @@ async def fetch_bundle(peers: Peers, holders: Iterable[Holder], report: Report) 
 
     shards = await peers.collect_shards(holders, report.core, request_shard)
     return b"".join(await asyncio.to_thread(recover_data_shards, shards))[: report.bundle_length]
+
+
+async def fetch_cached_bundle(peers: Peers, guarantee: Guarantee) -> bytes:
+    """Reads a signer's cache (CE 147), or else shards, which an uncertified report may lack."""
+    report = guarantee.report
+
+    async def request_bundle(connection: Connection, _: Validator) -> bytes:
+        [encoding] = await connection.send_request(147, [report.erasure_root], 1, MAX_BUNDLE_SIZE)
+        verify_bundle(peers.network, report, encoding)
+        return encoding
+
+    async def rebuild_bundle() -> bytes:
+        return await fetch_bundle(peers, await peers.fetch_holders(report.anchor_slot), report)
+
+    guarantors = peers.network.get_guarantors(report.core, guarantee.slot)
+    signers = [guarantors[index] for index, _ in guarantee.signatures]
+    return await peers.query_or_rebuild(signers, request_bundle, rebuild_bundle)

@@ -2,7 +2,7 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable, Mapping, Sequence
-from contextlib import suppress
+from itertools import count
 from pathlib import Path
 
 from .bundle import fetch_bundle, read_imports
@@ -14,18 +14,20 @@ from .errors import (
     ReportMismatchError,
     UnavailableError,
 )
-from .expired_roots import fetch_expired_root
 from .failover import GuaranteeCallback
 from .hedging import cancel_tasks, run_hedged
 from .imports import fetch_exports
 from .merkle import Segment
 from .outcome import submit_package
 from .package import Package, verify_extrinsics, verify_package
+from .parent_roots import ParentRoots
 from .peers import Peers
 from .receipt import Receipt
 from .refine import Refinement, can_refine, compute_report
 from .report import Report
-from .search import find_guarantee
+
+# A parent is refined only after these, because its download would compete with its scatter.
+_LOOKUP_ATTEMPT_COUNT = 6
 
 ReportCheck = bool | Report | Callable[[Package], Awaitable[Report]]
 """Whether to compute the expected report, or that report, or a function that returns it."""
@@ -98,9 +100,11 @@ class ReportChecker:
                 except CoreguardError:
                     if not is_computed:
                         raise
-                    while True:
+                    for attempt_index in count():
                         try:
-                            expected = await self._compute_from_bundle(receipt.report)
+                            expected = await self._compute_from_bundle(
+                                receipt.report, attempt_index
+                            )
                             break
                         except UnavailableError as error:
                             # Validators deny a guaranteed parent until their shards arrive.
@@ -115,9 +119,9 @@ class ReportChecker:
             verify_extrinsics(self._package, self._header)
             raise ReportMismatchError(receipt, expected)
 
-    async def _compute_from_bundle(self, report: Report) -> Report | None:
+    async def _compute_from_bundle(self, report: Report, attempt_index: int) -> Report | None:
         """Uses the imports in the bundle of `report`. Returns `None` if one is not proven."""
-        mappings = await self._fetch_mappings()
+        mappings = await self._fetch_mappings(should_refine=attempt_index >= _LOOKUP_ATTEMPT_COUNT)
         keys = self._header.resolve_imports(mappings)
         holders = await self._peers.fetch_holders(report.anchor_slot)
         reader = Reader(await fetch_bundle(self._peers, holders, report))
@@ -137,15 +141,6 @@ class ReportChecker:
         inputs = (self._package, self._header, imports, mappings, refinements, self._binary)
         return await asyncio.to_thread(compute_report, self._peers.network.parameters, *inputs)
 
-    async def _fetch_mappings(self) -> dict[bytes, bytes]:
-        async def fetch_mapping(package_hash: bytes) -> tuple[bytes, bytes]:
-            try:
-                guarantee = await find_guarantee(self._peers, package_hash)
-            except UnavailableError:
-                with suppress(UnavailableError):
-                    return package_hash, await fetch_expired_root(self._peers, package_hash)
-                raise
-            return package_hash, guarantee.report.segments_root
-
-        hashes = list({each.source for each in self._header.imports if each.is_by_package})
-        return dict(await run_hedged(hashes, fetch_mapping, len(hashes)))
+    async def _fetch_mappings(self, *, should_refine: bool = False) -> dict[bytes, bytes]:
+        hashes = {each.source for each in self._header.imports if each.is_by_package}
+        return await ParentRoots(self._peers, should_refine=should_refine).fetch_mappings(hashes)

@@ -17,6 +17,11 @@ async def check_reproduced(peers: Peers, report: Report) -> bool | None:
     Python runs no PVM program, so it returns `None` if only the result of one could be false.
     """
     encoding = await fetch_bundle(peers, await peers.fetch_holders(report.anchor_slot), report)
+    return await check_bundle_reproduces(peers, report, encoding)
+
+
+async def check_bundle_reproduces(peers: Peers, report: Report, encoding: bytes) -> bool | None:
+    """As `check_reproduced`, for the bundle `encoding`."""
     try:
         bundle = verify_bundle(peers.network, report, encoding)
     except InvalidDataError:
