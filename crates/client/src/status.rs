@@ -33,6 +33,8 @@ pub struct ValidatorStatus {
     pub node: NodeStatus,
     /// What it says about its shards and its disk, or `None` if it did not answer that request.
     pub custody: Option<CustodyStatus>,
+    /// Whether it runs release 0.1.0, which cannot report `custody`. Its disk counts as working.
+    pub is_custody_unsupported: bool,
     /// The time that the request took.
     pub latency: Duration,
     /// How far its clock is provably ahead of the client's; negative if it is behind.
@@ -101,7 +103,9 @@ impl NetworkStatus {
     pub fn count_assuring(&self) -> usize {
         let assurers = self.select_live(|status| {
             status.node.first_signable_anchor.is_some()
-                && status.custody.is_some_and(|custody| !custody.is_disk_failing)
+                && status
+                    .custody
+                    .map_or(status.is_custody_unsupported, |custody| !custody.is_disk_failing)
         });
         assurers.iter().map(|&index| self.count_connected(index, &assurers)).max().unwrap_or(0)
     }
@@ -355,7 +359,8 @@ impl Client {
             Err(error) if error.is_unsupported() => Some(BTreeSet::new()),
             result => result.ok(),
         };
-        let status = ValidatorStatus { custody: custody.ok(), ..status? };
+        let is_custody_unsupported = custody.as_ref().is_err_and(RequestError::is_unsupported);
+        let status = ValidatorStatus { custody: custody.ok(), is_custody_unsupported, ..status? };
         Ok((status, process.ok().map(|process| process.version), disconnected))
     }
 
@@ -371,6 +376,12 @@ impl Client {
         let node_ms = i64::try_from(node.time_ms).unwrap_or(i64::MAX);
         let nearest_ms = node_ms.clamp(start_ms, start_ms + latency.as_millis() as i64);
 
-        Ok(ValidatorStatus { node, custody: None, latency, clock_offset_ms: node_ms - nearest_ms })
+        Ok(ValidatorStatus {
+            node,
+            custody: None,
+            is_custody_unsupported: false,
+            latency,
+            clock_offset_ms: node_ms - nearest_ms,
+        })
     }
 }

@@ -1,14 +1,17 @@
-//! Fetches schedule records from peers (CE 233).
+//! Fetches schedule records from peers (CE 233, or CE 210 from release 0.1.0).
 
 use std::{ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use coreguard_network::{Endpoint, TrafficClass};
 use coreguard_protocol::{
-    ChainView, EpochIndex, PeerDetails, Schedule, ScheduleError, Slot,
+    ChainView, EpochIndex, PeerDetails, RecordList, Schedule, ScheduleError, Slot, codec,
     messages::{GuaranteeLookup, ScheduleRequest},
 };
-use coreguard_request::{CallError, call, methods::GetScheduleRange};
+use coreguard_request::{
+    CallError, call,
+    methods::{GetSchedule, GetScheduleRange},
+};
 use coreguard_runtime::{Pool, run_blocking};
 use tokio::time::timeout;
 
@@ -74,7 +77,26 @@ impl ScheduleFetcher {
         request: ScheduleRequest,
     ) -> Result<Bytes, CallError> {
         let reply = call::<GetScheduleRange>(&self.endpoint, peer, self.class, &request);
-        timeout(PAGE_TIMEOUT, reply).await?
+        match timeout(PAGE_TIMEOUT, reply).await? {
+            Err(error) if error.is_unsupported() => self.request_list_as_page(peer, request).await,
+            result => result,
+        }
+    }
+
+    /// As [`Self::request_page`], over CE 210. That cannot select the changes of authority, so the
+    /// page has every record from `request.gap_start` on.
+    async fn request_list_as_page(
+        &self,
+        peer: &PeerDetails,
+        request: ScheduleRequest,
+    ) -> Result<Bytes, CallError> {
+        let reply = call::<GetSchedule>(&self.endpoint, peer, self.class, &request.gap_start);
+        let (message, schedule) = (timeout(PAGE_TIMEOUT, reply).await??, self.schedule.clone());
+        run_blocking(Pool::Short, move || {
+            let RecordList(records) = codec::decode(&message)?;
+            Ok(schedule.encode_records(&request, records.into_iter()))
+        })
+        .await
     }
 
     /// Verifies and inserts the records of `page`, which is a reply to `request`.

@@ -11,7 +11,7 @@ use coreguard_protocol::{
 };
 use coreguard_recovery::{ScheduleFetchError, ScheduleFetcher};
 use coreguard_request::{
-    CallError, Fanout,
+    Fanout,
     methods::{
         GetNodeStatus, GetProposal, GetSchedule, GetScheduleRange, OfferProposal, OfferSchedule,
     },
@@ -216,41 +216,10 @@ impl ScheduleFollower {
 
     /// Fetches records from `peer` until the schedule reaches `end_epoch` or the peer has no more.
     pub(super) async fn fetch_schedule(&self, peer: &PeerDetails, end_epoch: EpochIndex) {
-        let fetch = async {
-            match self.fetcher.fetch_epochs(peer, self.chain.schedule.end_epoch()..end_epoch).await
-            {
-                Err(ScheduleFetchError::Call(CallError::Refused(refusal)))
-                    if refusal.reason == Reason::Unsupported =>
-                {
-                    self.fetch_record_lists(peer, end_epoch).await
-                }
-                result => result,
-            }
-        };
+        let fetch = self.fetcher.fetch_epochs(peer, self.chain.schedule.end_epoch()..end_epoch);
         if let Err(ScheduleFetchError::Invalid(error)) = self.update_mesh_after(fetch).await {
             tracing::warn!(peer = %peer.id, %error, "a peer sent invalid schedule records");
         }
-    }
-
-    /// As [`Self::fetch_schedule`], over CE 210, for a peer of release 0.1.0, which lacks CE 233.
-    async fn fetch_record_lists(
-        &self,
-        peer: &PeerDetails,
-        end_epoch: EpochIndex,
-    ) -> Result<(), ScheduleFetchError> {
-        let peers = Peers { chain: self.chain.clone(), endpoint: self.fetcher.endpoint.clone() };
-        while self.chain.schedule.end_epoch() < end_epoch {
-            let schedule = self.chain.schedule.clone();
-            let Ok(message) = peers.call::<GetSchedule>(peer, &schedule.end_epoch()).await else {
-                break;
-            };
-            if run_blocking(Pool::Short, move || schedule.extend(codec::decode(&message)?)).await?
-                == 0
-            {
-                break;
-            }
-        }
-        Ok(())
     }
 
     /// Asks the bootstrap peers once per slot while no record covers the current epoch.

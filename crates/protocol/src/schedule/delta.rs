@@ -101,10 +101,18 @@ impl Schedule {
     /// Returns the reply to `request`.
     pub fn encode_page(&self, request: &ScheduleRequest) -> Bytes {
         let first_epoch = request.first_epoch.min(self.end_epoch() - 1).max(request.gap_start);
+        let changes = self.iter_authority_changes(request.gap_start..first_epoch);
+        self.encode_records(request, changes.chain(self.iter_records(first_epoch)))
+    }
+
+    /// Encodes as many of `records` as one reply to `request` may have.
+    pub fn encode_records(
+        &self,
+        request: &ScheduleRequest,
+        records: impl Iterator<Item = SignedRecord>,
+    ) -> Bytes {
         let (mut base, mut page) = (self.get_first_roster(), Vec::new());
-        let records = (self.iter_authority_changes(request.gap_start..first_epoch))
-            .chain(self.iter_records(first_epoch))
-            .take_while(|signed| signed.record.first_epoch < request.end_epoch);
+        let records = records.take_while(|signed| signed.record.first_epoch < request.end_epoch);
         for signed in records.take(MAX_PAGE_RECORDS) {
             let delta = RecordDelta::new(&mut base, &signed).encode();
             if page.len() + delta.len() > MAX_RECORD_LIST_LEN {

@@ -5,7 +5,8 @@
 use std::time::Duration;
 
 use coreguard_client::SubmitOptions;
-use coreguard_protocol::{CoreIndex, ValIndex, codec, messages::kind};
+use coreguard_network::Incoming;
+use coreguard_protocol::{CoreIndex, Reason, Refusal, ValIndex, codec, messages::kind};
 use coreguard_simulation::{Cluster, ClusterConfig};
 use tokio::time::{sleep, timeout};
 
@@ -176,5 +177,44 @@ fn one_cut_link_keeps_the_quorum_and_an_outage_is_no_partition() {
         cluster.kill([4]);
         let (assuring_count, partitioned, _) = fetch_status_after_cut(cluster, &[], &[]).await;
         assert_eq!((assuring_count, partitioned), (4, vec![]));
+    });
+}
+
+/// Replaces `host` with a server that answers only CE 209 and 210. Like release 0.1.0, it lacks the
+/// custody status and the ranges of the schedule.
+fn emulate_oldest_release(cluster: &mut Cluster, host: ValIndex) {
+    let status = codec::encode(&cluster.get_host(host).get_status().unwrap().sync);
+    let (endpoint, schedule) = (cluster.impersonate(host), cluster.schedule.clone());
+    tokio::spawn(async move {
+        while let Some(Incoming { kind, mut stream, .. }) = endpoint.accept().await {
+            let reply = match (kind, stream.receive_optional(usize::MAX).await) {
+                (kind::GET_NODE_STATUS, _) => status.clone(),
+                (kind::GET_SCHEDULE, Ok(Some(request))) => {
+                    codec::encode(&schedule.get_record_message(codec::decode(&request).unwrap()))
+                }
+                _ => {
+                    stream.reset(Refusal::from(Reason::Unsupported).to_stream_code());
+                    continue;
+                }
+            };
+            let _ = stream.send_all(vec![reply]).await;
+            stream.finish();
+        }
+    });
+}
+
+#[test]
+fn validators_of_the_oldest_release_answer_and_have_a_quorum() {
+    run_with(ClusterConfig { epoch_count: 2, ..ClusterConfig::new(1, 6) }, async |cluster| {
+        // One reply of CE 210 has at most 32 records.
+        (0..40).for_each(|_| cluster.append_record(1, |_| {}));
+        cluster.publish_schedule().await;
+        cluster.wait_for_slot(cluster.parameters().get_epoch_start(4)).await;
+        (0..6).for_each(|host| emulate_oldest_release(cluster, host));
+        let client = crate::retired_rosters::create_new_client(cluster);
+        let status = client.fetch_network_status().await.unwrap();
+        assert_eq!((status.epoch.index(), status.count_assuring()), (4, 6));
+        assert!(status.get_cores_without_pair().is_empty());
+        assert_eq!(client.fetch_epoch(41).await.unwrap().index(), 41);
     });
 }
