@@ -31,7 +31,7 @@ pub struct StoreConfig {
 pub struct Tuning {
     /// The mean number of records that are indexed in memory before a flush.
     pub flush_records: usize,
-    /// The largest run that a merge may produce.
+    /// The largest run that a merge may produce. It also bounds the total of the runs in memory.
     pub max_run_records: u64,
     /// The size at which a section is closed.
     pub section_bytes: u32,

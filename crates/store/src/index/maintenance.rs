@@ -12,9 +12,9 @@ use std::sync::Arc;
 use itertools::Itertools;
 use parking_lot::{Mutex, RwLock};
 
+use super::Index;
 use super::memtable::Memtable;
-use super::run::{Run, get_run_name, parse_run_name};
-use super::{Index, State};
+use super::run::{Medium, Run, get_run_name, parse_run_name};
 use crate::directory::INDEX;
 use crate::section_files::save_salts;
 use crate::sections::{Location, Sections};
@@ -40,6 +40,10 @@ fn select_merge(runs: &[Arc<Run>], max_run_records: u64) -> Option<Range<usize>>
     })
 }
 
+fn count_records_in_memory(runs: &[Arc<Run>]) -> u64 {
+    runs.iter().filter(|run| run.medium == Medium::Memory).map(|run| run.footer.record_count).sum()
+}
+
 impl Index {
     /// Loads the runs and rebuilds those that are missing. [`Self::replay`] must follow.
     pub fn open(sections: Arc<Sections>, mut tuning: Tuning) -> Result<Self, Error> {
@@ -50,14 +54,12 @@ impl Index {
         let (flush_lock, merge_lock) = (Mutex::new(()), Mutex::new(()));
         let index = Self { sections, tuning, state: RwLock::default(), flush_lock, merge_lock };
 
-        let (mut runs, mut end) = (Vec::new(), Location(0));
         for run in index.load_runs()? {
-            runs.extend(index.rebuild_range(end..run.range.start)?);
-            end = run.range.end;
-            runs.push(Arc::new(run));
+            let rebuilt = index.rebuild_range(index.get_end()..run.range.start)?;
+            let mut state = index.state.write();
+            state.memtable = Memtable::new(run.range.end);
+            Arc::make_mut(&mut state.runs).extend(rebuilt.into_iter().chain([Arc::new(run)]));
         }
-        let memtable = Memtable::new(end);
-        *index.state.write() = State { runs: Arc::new(runs), memtable, ..State::default() };
         Ok(index)
     }
 
@@ -114,10 +116,14 @@ impl Index {
         self.sections.scan(range, |record| {
             // The limit exceeds any normal backlog, so an ordinary start needs no free space.
             if memtable.slots.len() >= 2 * BACKLOG_FACTOR * self.tuning.flush_records {
-                runs.push(Arc::new(Run::write_memtable(&self.sections, &memtable)?));
+                self.push_rebuilt_run(&mut runs, &memtable)?;
                 memtable = Memtable::new(memtable.range.end);
                 while let Some(indices) = select_merge(&runs, self.tuning.max_run_records) {
-                    let merged = Run::write_merged(&self.sections, &runs[indices.clone()])?;
+                    // The disk may refuse it. `maintain` retries the merge, and returns its error.
+                    let Ok(merged) = Run::write_merged(&self.sections, &runs[indices.clone()])
+                    else {
+                        break;
+                    };
                     self.remove_files(&runs.splice(indices, [Arc::new(merged)]).collect_vec())?;
                 }
             }
@@ -139,8 +145,27 @@ impl Index {
         }
         let (mut runs, mut memtable) = self.index_range(range.clone())?;
         memtable.range.end = range.end;
-        runs.push(Arc::new(Run::write_memtable(&self.sections, &memtable)?));
+        self.push_rebuilt_run(&mut runs, &memtable)?;
         Ok(runs)
+    }
+
+    /// Appends the run of `memtable` to `runs`, which are not yet in the index. A full or read-only
+    /// disk must still serve its records, so a run that it refuses stays in memory.
+    fn push_rebuilt_run(&self, runs: &mut Vec<Arc<Run>>, memtable: &Memtable) -> Result<(), Error> {
+        let record_count = count_records_in_memory(runs) + memtable.slots.len() as u64;
+        let run = match Run::write_memtable(&self.sections, memtable, Medium::Disk) {
+            Err(_) if self.has_memory_for(record_count) => {
+                Run::write_memtable(&self.sections, memtable, Medium::Memory)
+            }
+            result => result,
+        };
+        runs.push(Arc::new(run?));
+        Ok(())
+    }
+
+    /// The runs in memory may together be as large as the largest merged run.
+    fn has_memory_for(&self, record_count: u64) -> bool {
+        count_records_in_memory(&self.get_runs()) + record_count <= self.tuning.max_run_records
     }
 
     /// Bounds the memtable when `maintain` is late or busy with a long merge.
@@ -161,20 +186,27 @@ impl Index {
         let Some(memtable) = state.flushing.clone() else { return Ok(()) };
         drop(state);
 
-        let run = Arc::new(Run::write_memtable(&self.sections, &memtable)?);
+        let run = Arc::new(Run::write_memtable(&self.sections, &memtable, Medium::Disk)?);
         let mut state = self.state.write();
         Arc::make_mut(&mut state.runs).push(run);
         state.flushing = None;
         Ok(())
     }
 
-    /// Flushes the memtable, rebuilds damaged runs and merges runs, each only if it is due.
+    /// Flushes the memtable, rebuilds damaged runs, writes those in memory to the disk and merges
+    /// runs, each only if it is due.
     pub fn maintain(&self) -> Result<(), Error> {
-        self.flush()?;
-        let Some(_merge_lock) = self.merge_lock.try_lock() else { return Ok(()) };
+        let flush_result = self.flush();
+        let Some(_merge_lock) = self.merge_lock.try_lock() else { return flush_result };
         for run in self.get_runs().iter().filter(|run| run.is_damaged()) {
+            // Otherwise each call would scan the whole range before it fails.
+            if !self.has_memory_for(run.footer.record_count) {
+                self.persist_runs()?;
+            }
             self.replace_runs(std::slice::from_ref(run), self.rebuild_range(run.range.clone())?)?;
         }
+        flush_result?;
+        self.persist_runs()?;
         loop {
             let runs = self.get_runs();
             let Some(indices) = select_merge(&runs, self.tuning.max_run_records) else {
@@ -183,6 +215,15 @@ impl Index {
             let merged = Run::write_merged(&self.sections, &runs[indices.clone()])?;
             self.replace_runs(&runs[indices], vec![Arc::new(merged)])?;
         }
+    }
+
+    /// Moves the runs that are in memory to the disk. The caller holds `merge_lock`.
+    fn persist_runs(&self) -> Result<(), Error> {
+        for run in self.get_runs().iter().filter(|run| run.medium == Medium::Memory) {
+            let old = std::slice::from_ref(run);
+            self.replace_runs(old, vec![Arc::new(Run::write_merged(&self.sections, old)?)])?;
+        }
+        Ok(())
     }
 
     /// Removes the runs whose sections have all expired. During a merge, a later call does it.

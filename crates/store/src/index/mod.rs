@@ -3,6 +3,7 @@
 //! Runs cover disjoint ranges of locations, so they are ordered by age, expire whole, and can be
 //! rebuilt one at a time. Readers lock only to copy memtable rows and the list of runs.
 
+mod buffer_file;
 mod expired_roots;
 mod maintenance;
 mod memtable;

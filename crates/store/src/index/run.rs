@@ -8,6 +8,7 @@ use std::sync::Arc;
 use bytes::{Buf, BufMut, Bytes};
 use itertools::Itertools;
 
+use super::buffer_file::BufferFile;
 use super::memtable::Memtable;
 use super::rows::{KEY_ROW_LEN, KeyRow, SLOT_ROW_LEN, SlotRow};
 use super::table::{PageFile, PageWriter, Table, merge_rows};
@@ -20,7 +21,16 @@ use crate::{Error, StoredRecord};
 /// Two files that a start wrote under one number can begin with the same guarantee.
 const SAMPLED_RECORD_COUNT: usize = 2;
 
+/// Where the pages of a run are stored.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Medium {
+    Disk,
+    /// Until the disk accepts the run. A restart before that scans its range again.
+    Memory,
+}
+
 pub struct Run {
+    pub medium: Medium,
     pub range: Range<Location>,
     pub footer: Footer,
     pub file_len: u64,
@@ -95,7 +105,8 @@ impl Run {
         let pages = Arc::new(PageFile::new(file, seed));
         let keys = Table::open(pages.clone(), 0, footer.key_count)?;
         let slots = Table::open(pages.clone(), keys.end_page, footer.record_count)?;
-        Ok(Self { range, footer, file_len, is_provisional: false, keys, slots, pages })
+        let medium = Medium::Disk;
+        Ok(Self { medium, range, footer, file_len, is_provisional: false, keys, slots, pages })
     }
 
     /// Returns whether the run describes the section files that exist. One may have been absent when
@@ -138,24 +149,29 @@ impl Run {
     }
 
     /// Writes the content of `memtable` as a run.
-    pub fn write_memtable(sections: &Sections, memtable: &Memtable) -> Result<Self, Error> {
+    pub fn write_memtable(
+        sections: &Sections,
+        memtable: &Memtable,
+        medium: Medium,
+    ) -> Result<Self, Error> {
         let keys = memtable.keys.iter().copied().map(Ok);
         let slots = memtable.slots.iter().copied().map(Ok);
-        Self::write(sections, memtable.range.clone(), memtable.sections.iter(), keys, slots)
+        Self::write(sections, medium, memtable.range.clone(), memtable.sections.iter(), keys, slots)
     }
 
-    /// Writes one run that replaces the consecutive, non-empty list `runs`.
+    /// Durably writes one run that replaces the consecutive, non-empty list `runs`.
     pub fn write_merged(sections: &Sections, runs: &[Arc<Run>]) -> Result<Self, Error> {
         let range = runs[0].range.start..runs[runs.len() - 1].range.end;
         let totals = runs.iter().flat_map(|run| &run.footer.sections);
         let keys = merge_rows(runs.iter().map(|run| run.keys.iterate([0; _], [0xff; _])));
         let slots = merge_rows(runs.iter().map(|run| run.slots.iterate([0; _], [0xff; _])));
-        Self::write(sections, range, totals, keys, slots)
+        Self::write(sections, Medium::Disk, range, totals, keys, slots)
     }
 
-    /// Durably writes a run, without the rows of expired sections.
+    /// Writes a run to `medium`, without the rows of expired sections.
     fn write<'a>(
         sections: &Sections,
+        medium: Medium,
         range: Range<Location>,
         totals: impl Iterator<Item = (&'a u32, &'a SectionTotals)>,
         keys: impl Iterator<Item = Result<[u8; KEY_ROW_LEN], Error>>,
@@ -169,7 +185,7 @@ impl Run {
         let seed = compute_seed(sections.salt, &range);
         let mut scanned = retained.clone();
         scanned.retain(|&section, _| !sections.is_partly_scanned(section));
-        let (file, ()) = sections.directory.replace_file_with(&get_run_name(&range), |file| {
+        let write_content = |file: &NamedFile| {
             let is_retained = |location: Location| retained.contains_key(&location.get_section());
             let (mut min_slot, mut max_slot) = (u32::MAX, 0);
             let mut writer = PageWriter::new(file, seed);
@@ -188,8 +204,20 @@ impl Run {
             sections.salt.encode_frame(&mut encoded, seed, |body| footer.encode(body));
             encoded.put_u64(encoded.len() as u64);
             writer.finish(&encoded)
-        })?;
+        };
+        let name = get_run_name(&range);
+        let file = match medium {
+            Medium::Disk => sections.directory.replace_file_with(&name, write_content)?.0,
+            Medium::Memory => {
+                let path = sections.directory.get_path(&name);
+                let file = NamedFile { file: Arc::new(BufferFile::default()), path };
+                write_content(&file)?;
+                file.sync()?;
+                file
+            }
+        };
         let mut run = Self::open(file, sections.salt, range)?;
+        run.medium = medium;
         run.is_provisional = run.footer.sections.len() < retained.len();
         run.footer.sections = retained;
         Ok(run)

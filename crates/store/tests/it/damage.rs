@@ -2,6 +2,7 @@
 
 use std::path::Path;
 use std::slice;
+use std::sync::Arc;
 
 use coreguard_store::*;
 use rand::{Rng, SeedableRng};
@@ -174,6 +175,65 @@ fn a_damaged_index_page_is_an_error_until_maintenance_rebuilds_it() {
     assert_stored(&store, &records);
     disk.crash();
     assert_stored(&open_store(&disk), &records);
+}
+
+#[test]
+fn a_lost_index_is_rebuilt_in_memory_until_the_disk_is_writable() {
+    let (disk, store, records) = create_filled_disk(9, 400);
+    let section_bytes = store.get_stats().section_bytes;
+    for kind in [FaultKind::Halt, FaultKind::NoSpace, FaultKind::NoFreeBlocks] {
+        for is_whole_index_lost in [false, true] {
+            let disk = disk.snapshot();
+            let path = &list_files(&disk, "index")[0];
+            flip_byte(&disk, path, disk.open(path, false).unwrap().get_len().unwrap() - 30);
+            if is_whole_index_lost {
+                remove_index(&disk);
+            }
+            disk.set_fault(Some(Fault { kind, after_operations: 0 }));
+            let store = open_store(&disk);
+            assert!(store.maintain().is_err() && store.get_stats().is_failing);
+            // The last batch, which is one record, is hidden while syncs fail.
+            assert_stored(&store, &records[..399]);
+
+            disk.set_fault(None);
+            store.maintain().unwrap();
+            let files = list_files(&disk, "index").into_iter();
+            let lens = files.map(|path| disk.open(&path, false).unwrap().get_len().unwrap());
+            assert!(lens.sum::<u64>() >= store.get_stats().index_bytes);
+            assert_eq!(store.get_stats().section_bytes, section_bytes);
+            disk.crash();
+            assert_stored(&open_store(&disk), &records);
+        }
+    }
+}
+
+#[test]
+fn a_damaged_index_page_is_rebuilt_on_a_read_only_disk() {
+    let (disk, store, records) = create_filled_disk(10, 400);
+    flip_byte(&disk, &list_files(&disk, "index")[0], 100);
+    disk.set_fault(Some(Fault { kind: FaultKind::Halt, after_operations: 0 }));
+    assert!(
+        records.iter().any(|record| store.find(Key::Report(record.entry.report_hash)).is_err())
+    );
+    assert!(store.maintain().is_err());
+    assert_stored(&store, &records);
+    disk.set_fault(None);
+    store.maintain().unwrap();
+    disk.crash();
+    assert_stored(&open_store(&disk), &records);
+}
+
+#[test]
+fn an_index_beyond_the_memory_limit_needs_a_writable_disk() {
+    let disk = create_filled_disk(9, 400).0.snapshot();
+    remove_index(&disk);
+    disk.set_fault(Some(Fault { kind: FaultKind::NoSpace, after_operations: 0 }));
+    let open_with_limit = |max_run_records| {
+        let tuning = Tuning { max_run_records, ..TUNING };
+        Store::open_tuned(Arc::new(disk.clone()), create_config(), tuning)
+    };
+    assert!(matches!(open_with_limit(200), Err(Error::Io { .. })));
+    assert!(open_with_limit(400).is_ok());
 }
 
 #[test]
