@@ -209,7 +209,7 @@ pub struct OwnTicketView {
 #[serde(tag = "outcome", rename_all = "snake_case")]
 enum OutcomeView {
     Pending,
-    Delivered,
+    Delivered { missing: Vec<ValIndex> },
     Failed { message: String },
 }
 
@@ -217,7 +217,9 @@ impl From<&OwnTicket> for OwnTicketView {
     fn from(OwnTicket { body, acknowledged_count, outcome }: &OwnTicket) -> Self {
         let outcome = match outcome {
             None => OutcomeView::Pending,
-            Some(TicketOutcome::Delivered { .. }) => OutcomeView::Delivered,
+            Some(TicketOutcome::Delivered { missing }) => {
+                OutcomeView::Delivered { missing: missing.iter().copied().collect() }
+            }
             Some(TicketOutcome::Failed(failure)) => {
                 OutcomeView::Failed { message: failure.to_string() }
             }
@@ -248,4 +250,24 @@ impl From<&LotteryStatus> for LotteryView {
 pub enum TicketEventView {
     Pooled { epoch: EpochIndex, ticket: TicketView },
     Decided { epoch: EpochIndex, ticket: OwnTicketView },
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn delivered_ticket_lists_the_missing_validators() {
+        let ticket = OwnTicket {
+            body: TicketBody { id: [7; 32].into(), attempt: 1 },
+            acknowledged_count: 5,
+            outcome: Some(TicketOutcome::Delivered { missing: [3].into() }),
+        };
+        assert_eq!(
+            json!(OwnTicketView::from(&ticket)),
+            json!({ "attempt": 1, "acknowledged_count": 5, "outcome": "delivered", "missing": [3] })
+        );
+    }
 }

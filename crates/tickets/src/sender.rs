@@ -3,6 +3,7 @@
 //! The sender believes signed acknowledgements only. It polls its proxy for them, and moves to the
 //! next proxy when that one fails to answer or makes too little progress. If validators are missing
 //! after the first pass, a second proxy serves them too, so that one proxy cannot censor them.
+//! Once a quorum has acknowledged, so does a third, because the sender may be one of the two.
 //! A missing validator that answers anything before the window ends fails the ticket.
 
 use std::{collections::BTreeSet, time::Duration};
@@ -63,6 +64,8 @@ pub struct Sender {
     timing: Timing,
     validator_count: u16,
     quorum: usize,
+    /// The sender's index among the lottery's members.
+    own_index: Option<ValIndex>,
     /// Spreads the polls of different senders.
     phase: f64,
     /// In order of preference. A proxy that is replaced moves to the end.
@@ -77,14 +80,15 @@ pub struct Sender {
 }
 
 impl Sender {
-    /// Starts the supervision of ticket `id`.
-    pub fn new(lottery: &Lottery, id: TicketId) -> Self {
+    /// Starts the supervision of ticket `id` by member `own_index`.
+    pub fn new(lottery: &Lottery, id: TicketId, own_index: Option<ValIndex>) -> Self {
         let validator_count = lottery.parameters().validator_count;
         let create_proxy = |index| Proxy { index, ..Proxy::default() };
         Self {
             timing: *lottery.timing(),
             validator_count,
             quorum: lottery.parameters().quorum(),
+            own_index,
             phase: get_phase(&id.0),
             proxies: lottery.get_proxies(id).into_iter().map(create_proxy).collect(),
             missing: (0..validator_count).collect(),
@@ -108,7 +112,9 @@ impl Sender {
     /// Returns a request to send now. Its result goes to [`Self::handle_response`].
     pub fn poll_request(&mut self, now: Duration) -> Option<Request> {
         let is_final_phase = now >= self.get_final_phase_start();
-        let selected_count = if is_final_phase { 2 } else { 1 };
+        // Recipients see which proxies forward, so a count that depended on `own_index` would reveal
+        // the sender. Without a quorum, a third proxy would only add to a possible overload.
+        let selected_count = if is_final_phase { 2 + usize::from(self.has_quorum()) } else { 1 };
         self.proxies[..selected_count].iter_mut().for_each(|proxy| proxy.is_selected = true);
         let (position, _) = self.get_request_times().find(|&(_, time)| time <= now)?;
         let proxy = &mut self.proxies[position];
@@ -206,7 +212,7 @@ impl Sender {
             Some(TicketFailure::SenderDown)
         } else if !self.has_proxy_accepted {
             Some(TicketFailure::NoProxy)
-        } else if usize::from(self.get_acknowledged_count()) < self.quorum {
+        } else if !self.has_quorum() {
             Some(TicketFailure::NoQuorum)
         } else if !self.missing.is_disjoint(&self.responsive) {
             Some(TicketFailure::Unacknowledged)
@@ -219,6 +225,10 @@ impl Sender {
         };
         let delivered = || TicketOutcome::Delivered { missing: self.missing.clone() };
         Some(failure.map_or_else(delivered, TicketOutcome::Failed))
+    }
+
+    fn has_quorum(&self) -> bool {
+        usize::from(self.get_acknowledged_count()) >= self.quorum
     }
 
     fn has_report_since(&self, time: Duration) -> bool {
@@ -243,11 +253,13 @@ impl Sender {
 
     /// Returns whether two proxies served the missing validators after the first pass, one of them
     /// until the end of the retries. Requiring that of both would let a late crash of the second
-    /// proxy fail a ticket that its first proxy delivered.
+    /// proxy fail a ticket that its first proxy delivered. The sender does not count as a proxy,
+    /// because it adds no path to the validators that it cannot reach.
     fn is_missing_confirmed(&self) -> bool {
         let timing = &self.timing;
-        let serving_proxies =
-            self.proxies.iter().filter(|proxy| proxy.answered_at >= timing.first_pass_end());
+        let serving_proxies = self.proxies.iter().filter(|proxy| {
+            Some(proxy.index) != self.own_index && proxy.answered_at >= timing.first_pass_end()
+        });
         let retry_duration =
             timing.get_min_retry_interval(self.validator_count) * self.missing.len() as u32;
         let has_finished = |proxy: &Proxy| {

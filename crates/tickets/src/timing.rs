@@ -9,6 +9,10 @@ use coreguard_protocol::{EpochIndex, MAX_CLOCK_SKEW, Parameters, Reason};
 
 /// How far into a slot first passes send. Packages that start with the slot are certified by then.
 const BATCH_SLOT_PERCENT: u32 = 60;
+/// One step for each distance between two indices, modulo the largest validator count.
+const PROBE_STEP_COUNT: u32 = 512;
+/// The steps between the two probes of a pair of validators, in which the first can complete.
+const REVERSE_PROBE_DELAY_STEPS: u32 = 32;
 
 /// The times of the lottery for one epoch, since the Unix epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -138,6 +142,19 @@ impl Timing {
         let earliest = now.max(self.start);
         let available = lead_time.min(self.on_time_end().saturating_sub(earliest) / 2);
         earliest + available.mul_f64((1.0 + 2.0 * phase) / 3.0)
+    }
+
+    /// Returns when a member probes the recipient whose index is `offset` above its own, modulo
+    /// `validator_count`. The last probe can time out before [`Self::decision_time`].
+    ///
+    /// One probe shows both sides that the other answers, so the later one of a pair is rarely sent.
+    pub fn get_probe_time(&self, offset: u16, validator_count: u16) -> Duration {
+        let reverse_offset = validator_count - offset;
+        let delay_steps = if offset > reverse_offset { REVERSE_PROBE_DELAY_STEPS } else { 0 };
+        let step = u32::from(offset.min(reverse_offset)) + delay_steps;
+        let start = self.reachable_from();
+        let duration = self.decision_time().saturating_sub(start + self.request_timeout());
+        start + duration * step / (PROBE_STEP_COUNT + REVERSE_PROBE_DELAY_STEPS)
     }
 
     /// Returns when a validator completes its pool from peers. `phase`, from 0 to 1, spreads them.

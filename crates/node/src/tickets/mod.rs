@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `session` | One lottery's state, and the verification of single proofs |
 //! | `sender` | Makes this validator's tickets and supervises their proxies |
+//! | `probes` | Finds out which recipients this validator can reach |
 //! | `proxy` | Accepts tickets from senders and forwards them on schedule |
 //! | `recipient` | Verifies and pools forwarded tickets in batches, and acknowledges them |
 //! | `catch_up` | Fetches the tickets that the proxies could not deliver |
@@ -11,6 +12,7 @@
 
 mod catch_up;
 mod idle;
+mod probes;
 mod proxy;
 mod recipient;
 mod sender;

@@ -2,12 +2,10 @@
 
 use std::{
     collections::BTreeSet,
-    pin::pin,
     sync::{Arc, Weak},
     time::Duration,
 };
 
-use coreguard_network::TrafficClass;
 use coreguard_protocol::{
     Reason, ValIndex,
     messages::{
@@ -15,37 +13,38 @@ use coreguard_protocol::{
         TicketMessage, TicketOutcome,
     },
 };
-use coreguard_request::{
-    call,
-    methods::{DelegateTicket, GetNodeStatus, SubmitTicket},
-};
+use coreguard_request::methods::{DelegateTicket, SubmitTicket};
 use coreguard_runtime::{Pool, run_blocking};
 use coreguard_tickets::{Entry, Request, RingProver, Sender};
-use futures::{FutureExt, StreamExt, future::join_all, stream::FuturesUnordered};
-use tokio::time::{Instant, sleep, timeout};
+use futures::{StreamExt, stream::FuturesUnordered};
+use tokio::{
+    sync::oneshot,
+    time::{Instant, sleep, timeout},
+};
 
 use super::session::Session;
 use crate::{Event, request::RequestError, timing::MESSAGE_TIMEOUT};
 
 impl Session {
     /// Proves and submits each attempt that this validator has not submitted yet, and announces those
-    /// that it could not submit in time.
-    pub async fn generate_tickets(self: &Arc<Self>) {
+    /// that it could not submit in time. `is_late_start` means that an earlier process had the time
+    /// to submit them.
+    pub async fn generate_tickets(self: &Arc<Self>, is_late_start: bool) {
         let Some(index) = self.member_index.map(usize::from) else { return };
         let mut attempts = self.list_unrecorded_attempts();
         if let Err(error) = self.submit_attempts(index, &mut attempts).await {
+            if is_late_start && self.check_on_time().is_err() {
+                return self.fail_unrecorded_tickets().await;
+            }
             let (epoch, count) = (self.lottery.epoch(), attempts.len());
             tracing::warn!(%error, epoch, count, "tickets were dropped before their submission");
             self.handles.events.emit(Event::TicketsDropped { epoch, count });
         }
     }
 
-    /// Fails the attempts that a validator has no record of when it starts too late to submit them.
+    /// Fails the attempts that a validator has no record of and can no longer submit.
     /// It cannot tell whether an earlier run submitted them, because its disk may have been replaced.
-    pub async fn fail_unrecorded_tickets(self: &Arc<Self>) {
-        if self.member_index.is_none() {
-            return;
-        }
+    async fn fail_unrecorded_tickets(self: &Arc<Self>) {
         for attempt in self.list_unrecorded_attempts() {
             let body = self.handles.signer.derive_ticket_body(&self.lottery, attempt).await;
             let outcome = Some(TicketOutcome::Failed(TicketFailure::SenderDown));
@@ -171,7 +170,7 @@ impl Session {
         let mut own_ticket = OwnTicket { body, acknowledged_count: 0, outcome: None };
         self.handles.wait_for_clock_check().await;
         self.sleep_until(self.lottery.timing().submission).await;
-        let mut sender = Sender::new(&self.lottery, body.id);
+        let mut sender = Sender::new(&self.lottery, body.id, self.member_index);
         if is_recovered {
             sender.handle_resumption(self.now());
         }
@@ -179,13 +178,25 @@ impl Session {
         self.publish_outcome(own_ticket).await;
     }
 
-    /// Stores and announces the outcome of `own_ticket`. It is true even if the disk fails.
+    /// Stores and announces the outcome of `own_ticket`. It is true even if the disk fails or
+    /// stalls, so it waits for the write for at most a hundredth of the window after the decision time.
     async fn publish_outcome(self: &Arc<Self>, own_ticket: OwnTicket) {
         let (body, entry) = (own_ticket.body, Entry::Decided(own_ticket.clone()));
-        if self.store(entry.clone()).await.is_err() {
-            let retries =
-                retry_store(Arc::downgrade(self), entry, self.lottery.parameters().slot_duration());
-            self.handles.supervisor.spawn("ticket outcome storage", retries);
+        let (session, timing) = (self.clone(), self.lottery.timing());
+        let (completion_sender, completion) = oneshot::channel();
+        self.handles.supervisor.spawn("ticket outcome storage", async move {
+            if session.store(entry.clone()).await.is_err() {
+                let interval = session.lottery.parameters().slot_duration();
+                let retries = retry_store(Arc::downgrade(&session), entry, interval);
+                session.handles.supervisor.spawn("ticket outcome storage", retries);
+            }
+            let _ = completion_sender.send(());
+        });
+        let deadline = self.now().max(timing.decision_time()) + timing.window() / 100;
+        tokio::select! {
+            biased;
+            _ = completion => {}
+            () = self.sleep_until(deadline.min(timing.outcome_deadline())) => {}
         }
         if let Some(TicketOutcome::Failed(failure)) = own_ticket.outcome {
             let (epoch, attempt) = (self.lottery.epoch(), body.attempt);
@@ -215,15 +226,7 @@ impl Session {
         let mut is_submission = self.now() < timing.on_time_end();
         let mut next_time = self.now();
         let mut requests = FuturesUnordered::new();
-        let mut probe_timer = pin!(self.sleep_until(timing.reachable_from()).fuse());
-        let (mut is_probe_due, quorum) = (false, self.lottery.parameters().quorum());
         loop {
-            // Without a quorum the ticket fails whoever answers. If overload is the cause, every sender
-            // would probe every validator at once.
-            if is_probe_due && usize::from(sender.get_acknowledged_count()) >= quorum {
-                is_probe_due = false;
-                self.spawn_probes(sender.missing().clone());
-            }
             let now = self.now();
             if now > next_time + timing.request_timeout() {
                 sender.handle_resumption(now);
@@ -266,29 +269,9 @@ impl Session {
                     own_ticket.acknowledged_count = sender.get_acknowledged_count();
                     self.own_tickets.lock().insert(body.id, own_ticket.clone());
                 }
-                () = &mut probe_timer => {
-                    is_probe_due = true;
-                    // These could be listed as missing, however late a quorum comes.
-                    if usize::from(sender.get_acknowledged_count()) < quorum {
-                        let missing = sender.missing().iter().copied();
-                        self.spawn_probes(missing.filter(|&index| self.is_unreachable(index)).collect());
-                    }
-                }
                 () = self.sleep_until(next_time) => {}
             }
         }
-    }
-
-    fn spawn_probes(self: &Arc<Self>, recipients: BTreeSet<ValIndex>) {
-        self.handles.supervisor.spawn("ticket probes", self.clone().probe_recipients(recipients));
-    }
-
-    /// Makes the transport find out which of `recipients` answer. An idle connection shows neither.
-    async fn probe_recipients(self: Arc<Self>, recipients: BTreeSet<ValIndex>) {
-        let (endpoint, class) = (&self.handles.endpoint, TrafficClass::Background);
-        let peers: Vec<_> = recipients.into_iter().map(|index| self.get_recipient(index)).collect();
-        let probes = (peers.iter()).map(|peer| call::<GetNodeStatus>(endpoint, peer, class, &()));
-        let _ = timeout(self.lottery.timing().request_timeout(), join_all(probes)).await;
     }
 
     /// Returns the proxy with its report, if that is valid. A ticket's first request is JAMNP-S's.

@@ -103,6 +103,7 @@ impl Session {
         }
         this.handles.supervisor.spawn("ticket generation", this.clone().prepare());
         this.handles.supervisor.spawn("ticket catch-up", this.clone().catch_up());
+        this.handles.supervisor.spawn("ticket probes", this.clone().probe_recipients());
         Ok(this)
     }
 
@@ -256,10 +257,7 @@ impl Session {
         if !self.handles.is_generation_enabled {
             return;
         }
-        if start_time < timing.on_time_end() {
-            self.generate_tickets().await;
-        } else {
-            self.fail_unrecorded_tickets().await;
-        }
+        let earliest_proving_time = timing.get_proving_time(timing.start, 0.0);
+        self.generate_tickets(start_time > earliest_proving_time).await;
     }
 }

@@ -44,6 +44,7 @@ struct Faults {
     /// Whether the primary proxy reports the forwards of its schedule as pending, sent or not.
     is_pending_count_false: bool,
     submitted_at: Option<u32>,
+    sender_index: Option<ValIndex>,
 }
 
 impl Faults {
@@ -101,7 +102,7 @@ fn list_non_proxies(count: usize) -> Vec<ValIndex> {
 fn simulate(faults: &Faults) -> Run {
     let timing = LOTTERY.timing();
     let mut now = faults.submitted_at.map_or(timing.submission, |time| timing.get_time_at(time));
-    let mut sender = Sender::new(&LOTTERY, ID);
+    let mut sender = Sender::new(&LOTTERY, ID, faults.sender_index);
     let mut forwarders = BTreeMap::<_, Forwarder>::new();
     let mut forward_counts = [0; 100];
     loop {
@@ -197,6 +198,26 @@ fn seven_dead_proxies_leave_the_missing_validators_unconfirmed() {
         .assert_delivered_except(PROXIES[..6].to_vec());
     let run = simulate(&Faults::from_outage(PROXIES[..7].to_vec(), 0..100));
     assert_eq!(run.outcome, TicketOutcome::Failed(TicketFailure::Unconfirmed));
+}
+
+#[test]
+fn sender_does_not_count_as_one_of_the_two_proxies_that_confirm_missing_validators() {
+    let faults = Faults::from_outage(PROXIES[2..].to_vec(), 0..100);
+    let run = simulate(&Faults { sender_index: Some(PROXIES[0]), ..faults });
+    assert_eq!(run.outcome, TicketOutcome::Failed(TicketFailure::Unconfirmed));
+}
+
+#[test]
+fn probes_are_spread_evenly_and_time_out_before_the_decision() {
+    let timing = LOTTERY.timing();
+    let mut counts_by_second = BTreeMap::<_, usize>::new();
+    for offset in 0..VALIDATOR_COUNT {
+        let time = timing.get_probe_time(offset, VALIDATOR_COUNT);
+        assert!(time >= timing.reachable_from());
+        assert!(time + timing.request_timeout() <= timing.decision_time());
+        *counts_by_second.entry(time.as_secs()).or_default() += 1;
+    }
+    assert!(counts_by_second.values().all(|&count| count <= 14), "{counts_by_second:?}");
 }
 
 #[test]

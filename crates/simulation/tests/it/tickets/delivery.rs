@@ -6,7 +6,10 @@ use coreguard_client::{PackageBuilder, SubmitOptions};
 use coreguard_node::{Event, Settings};
 use coreguard_protocol::{
     Reason, ValIndex, codec,
-    messages::{Acknowledgement, ProxyReport, TicketFailure, TicketId, TicketOutcome, kind},
+    development::get_seed,
+    messages::{
+        Acknowledgement, ProxyReport, TicketFailure, TicketId, TicketMessage, TicketOutcome, kind,
+    },
 };
 use coreguard_runtime::{
     Clock, Pool, enable_inline_execution, enable_inline_execution_with_latency,
@@ -33,6 +36,20 @@ async fn submit_ticket(cluster: &Cluster) -> Submitted {
     assert!(!proxies[..2].contains(&SENDER) && proxies[7] != SENDER, "{proxies:?}");
     cluster.get_node(SENDER).submit_ticket(message).await.expect("the ticket is valid and on time");
     Submitted { id, proxy: proxies[0], bystander: proxies[7] }
+}
+
+/// Returns a cluster, and a ticket of [`SENDER`] whose first three proxies are other validators.
+async fn start_with_remote_proxies() -> (Cluster, TicketMessage) {
+    const ATTEMPT_COUNT: u8 = 8;
+    let settings = Settings { is_ticket_generation_enabled: false, ..Settings::default() };
+    let cluster = Cluster::start_with(ATTEMPT_COUNT, settings).await;
+    let message = (0..ATTEMPT_COUNT)
+        .map(|attempt| prove_ticket(&cluster.lottery, SENDER, attempt))
+        .find(|message| {
+            let proxies = cluster.lottery.get_proxies(message.ticket.id());
+            !proxies[..3].contains(&SENDER) && proxies[7] != SENDER
+        });
+    (cluster, message.expect("an attempt has such proxies"))
 }
 
 /// Checks at the half-lottery point that exactly the validators outside `missing` have the ticket.
@@ -215,11 +232,13 @@ async fn saturated_validator_fails_the_ticket_and_catches_up() {
 
 #[tokio::test(start_paused = true)]
 async fn validator_that_answers_only_the_sender_fails_the_ticket() {
-    let cluster = Cluster::start().await;
-    let Submitted { id, bystander, .. } = submit_ticket(&cluster).await;
+    let (cluster, message) = start_with_remote_proxies().await;
+    let id = message.ticket.id();
+    let proxies = cluster.lottery.get_proxies(id);
+    cluster.get_node(SENDER).submit_ticket(message).await.unwrap();
     cluster.advance_to(0).await;
-    cluster.cut_links(bystander, cluster.lottery.get_proxies(id).into_iter().take(2));
-    assert_unacknowledged(&cluster, id, bystander).await;
+    cluster.cut_links(proxies[7], proxies[..3].iter().copied());
+    assert_unacknowledged(&cluster, id, proxies[7]).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -406,4 +425,72 @@ async fn sender_without_a_quorum_does_not_probe_its_overloaded_recipients() {
     assert_eq!(sender_count, bystander_count);
     let expected = TicketOutcome::Failed(TicketFailure::NoQuorum);
     assert_eq!(cluster.get_outcome(SENDER).await, Some(expected));
+}
+
+#[tokio::test(start_paused = true)]
+async fn lying_proxy_cannot_withhold_a_ticket_whose_other_proxy_is_its_sender() {
+    let cluster = Cluster::start().await;
+    let find_own_proxy = |(sender, attempt): (ValIndex, u8)| {
+        let secret = get_seed(sender.into()).derive_keyset().bandersnatch;
+        let id = cluster.lottery.derive_ticket_body(attempt, &secret).id;
+        let proxies = cluster.lottery.get_proxies(id);
+        let position = proxies[..2].iter().position(|&proxy| proxy == sender)?;
+        Some((sender, attempt, proxies[1 - position], proxies[7]))
+    };
+    let mut tickets = (0..VALIDATOR_COUNT).flat_map(|sender| [(sender, 0), (sender, 1)]);
+    let (sender, attempt, liar, recipient) = tickets.find_map(find_own_proxy).unwrap();
+    cluster.set_rule(move |validator, context, message| {
+        match (validator == liar, context.kind, context.is_initiator) {
+            (true, kind::FORWARD_ACKNOWLEDGED_TICKET, true) => None,
+            (true, kind::DELEGATE_TICKET, false) => Some(codec::encode(&ProxyReport::default())),
+            _ => Some(message),
+        }
+    });
+    let message = prove_ticket(&cluster.lottery, sender, attempt);
+    cluster.get_node(sender).submit_ticket(message).await.unwrap();
+    cluster.advance_to(0).await;
+    cluster.cut_links(sender, [recipient]);
+    cluster.advance_to(105).await;
+    let expected = TicketOutcome::Delivered { missing: [].into() };
+    assert_eq!(cluster.get_outcome(sender).await, Some(expected));
+}
+
+#[tokio::test(start_paused = true)]
+async fn sender_whose_disk_stalls_is_told_before_the_half_lottery_point() {
+    let cluster = Cluster::start().await;
+    let Submitted { id, bystander, .. } = submit_ticket(&cluster).await;
+    cluster.advance_to(0).await;
+    cluster.set_disk_fault(bystander, Some(FaultKind::NoSpace));
+    cluster.advance_to(97).await;
+    // Durable writes run on `Pool::Short`.
+    enable_inline_execution_with_latency(|pool| {
+        Duration::from_secs(3_600) * u32::from(pool == Pool::Short)
+    });
+    assert_unacknowledged(&cluster, id, bystander).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn probes_do_not_reveal_the_sender_to_a_validator_that_lacks_its_ticket() {
+    let mut request_counts = Vec::new();
+    for is_submitted in [false, true] {
+        let (cluster, message) = start_with_remote_proxies().await;
+        let recipient = cluster.lottery.get_proxies(message.ticket.id())[7];
+        let sender_id = cluster.lottery.members().get_validator(SENDER).to_peer().id;
+        if is_submitted {
+            cluster.get_node(SENDER).submit_ticket(message).await.unwrap();
+        }
+        cluster.advance_to(0).await;
+        cluster.cut_links(recipient, (0..VALIDATOR_COUNT).filter(|&index| index != SENDER));
+        let request_count = Arc::new(Mutex::new(0));
+        let counter = request_count.clone();
+        cluster.set_rule(move |validator, context, message| {
+            let is_reply = context.kind == kind::GET_NODE_STATUS && !context.is_initiator;
+            *counter.lock() +=
+                usize::from(is_reply && validator == recipient && context.peer == sender_id);
+            Some(message)
+        });
+        cluster.advance_to(100).await;
+        request_counts.push(*request_count.lock());
+    }
+    assert_eq!(request_counts[0], request_counts[1]);
 }

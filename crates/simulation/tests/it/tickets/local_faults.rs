@@ -286,3 +286,18 @@ fn restart_on_a_disk_without_free_blocks_fails_no_ticket() {
         }
     });
 }
+
+#[test]
+fn isolated_sender_that_lost_its_disk_before_the_on_time_limit_reports_its_ticket_as_failed() {
+    run_lottery(6, 10, async |cluster| {
+        advance_to(cluster, 0).await;
+        cluster.isolate(&[SENDER]);
+        erase_disk(cluster, SENDER);
+        advance_to(cluster, 20).await;
+        cluster.restart([SENDER]).await;
+        advance_to(cluster, 110).await;
+        cluster.isolate(&[]);
+        advance_to(cluster, 170).await;
+        assert_eq!(get_outcome(cluster, SENDER).await, Some(SENDER_DOWN));
+    });
+}
