@@ -13,7 +13,7 @@ Each run had six processes of a74291b. The four finds are in `checks/bugs/jumps/
 
 ## Leads
 
-- Seen once: for an expired package with two holders, RPC's `packageStatus` on another validator gave a message about too few shards. The output was truncated, so it is unknown whether that was an error or a `failed` status.
-- Seen in the same run: `list` omitted that package, and after a jump had it again, with `is_certified: false`.
+- Seen in 3 of 3 runs, without a control or a script: for an expired package with two holders, of which one had run without its volume, RPC's `packageStatus` on another validator is the error "2 of the 3 required shards were received", and not `failed`. `survey_reports` in crates/recovery/src/conflicts.rs needs the package.
+- Seen in one of those runs: `list` omitted that package, and after a jump had it again, with `is_certified: false`.
 - Seen once: after a jump, one refill made an undecided package with three holders certified. It did not in three runs in which the builder had been told `Expired`.
 - Not tried: liars in CE 228 and 248, a jump during a rolling upgrade, several jumps, silent relays, and the sync of `follow`'s output file.
