@@ -22,6 +22,7 @@ from coreguard import (
 from coreguard.codec import encode_int
 from coreguard.listing import list_packages
 from coreguard.network import get_monotonic_ms, get_time_ms
+from coreguard.transport import get_alternative_name
 
 
 def set_clock_behind(monkeypatch: pytest.MonkeyPatch) -> None:
@@ -149,22 +150,27 @@ async def test_network_older_than_its_retention_is_listed_with_a_third_down() ->
             assert await client.list_packages(0) == []
 
 
+@pytest.mark.parametrize("stopped_count", [4, 6])
 async def test_slow_clock_reads_after_most_validators_of_its_epoch_have_stopped(
-    monkeypatch: pytest.MonkeyPatch,
+    monkeypatch: pytest.MonkeyPatch, stopped_count: int
 ) -> None:
     with start_devnet(validators=6, slot_ms=500, rotation_slots=6, epoch_slots=6) as devnet:
         await devnet.wait_for_slot(12)
         async with Client(devnet.network) as client:
             report = (await client.submit_package(devnet.build_package(0, b"slow"))).report
-        # In epoch 0, four indices have keys that no validator holds.
+        # In epoch 0, `stopped_count` indices have keys that no validator holds.
         [record] = devnet.network.records
         validators = record.roster.validators
-        stopped = (replace(each, ed25519=each.ed25519[::-1]) for each in validators[:4])
-        roster = replace(record.roster, validators=(*stopped, *validators[4:]))
+        stopped = (replace(each, ed25519=each.ed25519[::-1]) for each in validators[:stopped_count])
+        roster = replace(record.roster, validators=(*stopped, *validators[stopped_count:]))
         records = (
             replace(record, epoch_count=1, roster=roster),
             replace(record, first_epoch=1, epoch_count=record.epoch_count - 1),
         )
+        peer = f"{get_alternative_name(validators[0].ed25519)}@127.0.0.1:{validators[0].port}"
+        peers = [peer] if stopped_count == len(validators) else []
         set_clock_behind(monkeypatch)
-        async with Client(replace(devnet.network, records=records)) as client:
+        async with Client(
+            replace(devnet.network, records=records), bootstrap_peers=peers
+        ) as client:
             assert (await client.find_guarantee(report.package_hash)).report == report

@@ -34,22 +34,26 @@ impl Client {
     pub async fn sync_clock(&self) -> bool {
         let epoch = self.fetch_latest_epoch().await;
         let epoch = epoch.unwrap_or_else(|_| self.schedule.get_latest_epoch(EpochIndex::MAX));
-        let is_ahead = |reading: &Reading| {
-            reading.has_floor && reading.floor.now() > self.clock.now() + MAX_CLOCK_SKEW
-        };
         let mut claims = self.fetch_readings(&epoch, SAMPLE_SIZE).await;
         if claims.is_empty() {
             claims = self.ask_for_readings(self.bootstrap_peers.to_vec(), SAMPLE_SIZE).await;
         }
-        claims.retain(is_ahead);
-        if claims.is_empty() {
-            return false;
-        }
+        claims.retain(|claim| self.is_floor_ahead(claim));
+        let claims = Vec::from_iter(claims.iter().map(|claim| claim.floor));
+        !claims.is_empty() && self.follow_claimed_times(&claims).await
+    }
+
+    fn is_floor_ahead(&self, reading: &Reading) -> bool {
+        reading.has_floor && reading.floor.now() > self.clock.now() + MAX_CLOCK_SKEW
+    }
+
+    /// As [`Self::sync_clock`]. The unverified `claims` only select further rosters to ask.
+    pub(crate) async fn follow_claimed_times(&self, claims: &[TokioClock]) -> bool {
         let Ok(mut epoch) = self.fetch_confirmed_epoch().await else { return false };
         let (parameters, mut claims) = (self.parameters(), claims.iter());
         let floor = loop {
             let mut readings = self.fetch_readings(&epoch, parameters.quorum()).await;
-            readings.retain(is_ahead);
+            readings.retain(|reading| self.is_floor_ahead(reading));
             let threshold = parameters.confirmation_threshold();
             if let Some(floor) = select_reached(&readings, threshold, |each| each.floor) {
                 break floor;
@@ -70,10 +74,10 @@ impl Client {
     async fn find_claimed_roster(
         &self,
         asked: &Epoch,
-        claims: &mut slice::Iter<'_, Reading>,
+        claims: &mut slice::Iter<'_, TokioClock>,
     ) -> Option<Arc<Epoch>> {
         for claim in claims {
-            let slot = self.parameters().get_slot(claim.floor.now());
+            let slot = self.parameters().get_slot(claim.now());
             let index = self.parameters().get_epoch_index(slot);
             self.fetch_epochs(index..index.saturating_add(1)).await.ok()?;
             let epoch = self.schedule.get_latest_epoch(index);

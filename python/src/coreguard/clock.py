@@ -33,11 +33,15 @@ async def sync_clock(peers: Peers) -> bool:
     have reached, and returns whether it moved."""
     parameters, validators = peers.network.parameters, await peers.fetch_current_validators()
     offsets_ms = await _poll_later_offsets(peers, validators)
-    if not offsets_ms or not await _is_roster_confirmed(peers, validators):
+    claims_ms = offsets_ms
+    if offsets_ms is None:
+        # Bootstrap peers may be anyone, so their floors only select the roster to ask.
+        claims_ms = await _poll_later_offsets(peers, peers.bootstrap_peers)
+    if not claims_ms or not await _is_roster_confirmed(peers, validators):
         return False
     # Most of the local epoch's validators may have been replaced by the time that the rest state.
-    claimed_offsets_ms, polled_rosters = sorted(offsets_ms), [validators]
-    while len(offsets_ms) <= parameters.max_faulty_count:
+    claimed_offsets_ms, polled_rosters = sorted(claims_ms), [validators]
+    while not offsets_ms or len(offsets_ms) <= parameters.max_faulty_count:
         if not claimed_offsets_ms:
             return False
         slot = parameters.get_slot(get_monotonic_ms() + claimed_offsets_ms.pop())
@@ -68,8 +72,9 @@ async def run_with_clock_sync(
     return await read(peers, *arguments, **options)
 
 
-async def _poll_later_offsets(peers: Peers, validators: Sequence[Validator]) -> list[int]:
-    """Returns the offsets of the floors that are ahead, as soon as those exceed a third."""
+async def _poll_later_offsets(peers: Peers, validators: Sequence[Validator]) -> list[int] | None:
+    """Returns the offsets of the floors that are ahead, as soon as those exceed a third, or `None`
+    if none of `validators` answers."""
     parameters, later_offsets_ms, other_count = peers.network.parameters, [], 0
     replies = peers.poll_validators(peers.sort_validators(validators), _request_floor_offset)
     async with aclosing(replies):
@@ -83,7 +88,7 @@ async def _poll_later_offsets(peers: Peers, validators: Sequence[Validator]) -> 
                 break
             if other_count >= len(later_offsets_ms) + _DECISIVE_MARGIN:
                 return []
-    return later_offsets_ms
+    return later_offsets_ms if later_offsets_ms or other_count else None
 
 
 async def fetch_confirmed_slot(peers: Peers, *, needs_quorum: bool = False) -> int:

@@ -61,7 +61,7 @@ class Peers:
         self.network = network
         self.confirmed_network = network
         """`network` without the records that too few validators have sent. Receipts use it."""
-        self._bootstrap_peers = bootstrap_peers
+        self.bootstrap_peers = bootstrap_peers
         self._dialer = Dialer(lambda: self.network, bootstrap_peers)
         self._pool = ConnectionPool(self._dial_validator)
         self._unreachable: set[Validator] = set()
@@ -163,7 +163,7 @@ class Peers:
         base = self.network if allow_unconfirmed else self.confirmed_network
         is_base_confirmed = base is self.confirmed_network
         # All validators of the last known record may have left.
-        validators = self.sort_validators(self._bootstrap_peers)
+        validators = self.sort_validators(self.bootstrap_peers)
         for network in (self.network, base):
             validators += self.sort_validators(network.records[-1].roster.validators)
         records, is_agreed = await search_records(

@@ -23,13 +23,13 @@ use std::{
 };
 
 use coreguard_protocol::{
-    EpochIndex, Public, RecordList, RosterError, Schedule, ScheduleError, ScheduleRecord,
-    SigningKey, codec::DecodeError, hex::to_hex,
+    EpochIndex, MAX_CLOCK_SKEW, Public, RecordList, RosterError, Schedule, ScheduleError,
+    ScheduleRecord, SigningKey, codec::DecodeError, hex::to_hex,
 };
 pub use coreguard_recovery::Resolver;
 use coreguard_recovery::create_system_resolver;
 use coreguard_runtime::Clock;
-use coreguard_runtime::{Pool, run_blocking};
+use coreguard_runtime::{Pool, TokioClock, run_blocking};
 pub use desired_state::{DesiredState, DesiredStateError, ProgramId, Rollup};
 pub use exchange::Exchange;
 use exchange::{Answer, count_indices, get_median_time};
@@ -272,7 +272,7 @@ impl Authority {
         }
         self.is_published = false;
         let mut answers = self.client.exchange_with_all(&get_target().roster).await;
-        self.client.sync_clock().await;
+        self.client.sync_clock_with_answers(&answers).await;
         // The exchange may have added records.
         let target = get_target();
         let current_epoch = check_answers(&self.client, own_key, &target, &answers)?;
@@ -341,6 +341,19 @@ impl Authority {
 }
 
 impl Client {
+    /// As [`Self::sync_clock`], which reaches nobody if all validators of the local clock's epoch
+    /// have been replaced. The time of a quorum of `answers` then selects the roster to ask.
+    async fn sync_clock_with_answers(&self, answers: &[Answer]) {
+        let median_time = get_median_time(answers);
+        if count_indices(answers.iter(), self.parameters()) >= self.parameters().quorum()
+            && median_time > self.clock.now() + MAX_CLOCK_SKEW
+        {
+            self.follow_claimed_times(&[TokioClock::new(median_time)]).await;
+        } else {
+            self.sync_clock().await;
+        }
+    }
+
     fn get_authority_poll_interval(&self) -> Duration {
         self.parameters().slot_duration().clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL)
     }

@@ -70,6 +70,7 @@ impl Planner {
             Loader::new(client.clone(), desired_state_path, own_key, create_system_resolver());
         let mut target = loader.load_text(&read_state_file(desired_state_path)?).await?;
         let answers = client.pull_from_all(&target.roster).await;
+        client.sync_clock_with_answers(&answers).await;
         let mut epoch = check_answers(client, own_key, &target, &answers)?;
         check_key(schedule, own_key)?;
         let mut pending = client.fetch_proposal(&answers).await?;

@@ -46,6 +46,7 @@ struct Operator {
     state: DesiredState,
     planner: Planner,
     clock_offset: Duration,
+    clock_lag: Duration,
     ignores_incomplete_successors: bool,
     directory: TempDir,
 }
@@ -73,6 +74,7 @@ fn run_with_config(config: ClusterConfig, scenario: impl AsyncFnOnce(&mut Cluste
                 horizon_epochs: HORIZON_EPOCHS,
             },
             clock_offset: Duration::ZERO,
+            clock_lag: Duration::ZERO,
             ignores_incomplete_successors: false,
             directory: TempDir::new().unwrap(),
         };
@@ -87,7 +89,7 @@ impl Operator {
         let time = cluster.parameters().get_slot_start(cluster.get_slot()) + self.clock_offset;
         let schedule = Arc::new(Schedule::new(cluster.schedule.network().clone()));
         let client = Client::new(ClientConfig {
-            clock: Arc::new(TokioClock::new(time)),
+            clock: Arc::new(TokioClock::new(time - self.clock_lag)),
             seed: development::get_seed(cluster.get_slot()),
             ..ClientConfig::new(schedule, cluster.network.bind(AUTHORITY_HOST, cluster.link))
         });
@@ -281,6 +283,35 @@ fn replacement_waits_for_a_successor_whose_start_a_jump_has_overtaken() {
         cluster.isolate(&[]);
         run_authority_each_epoch(cluster, &operator, 4).await;
         assert_eq!(cluster.schedule.get_last_record().roster.validators, operator.state.validators);
+    });
+}
+
+#[test]
+fn dry_run_follows_the_network_time() {
+    run_with_operator(async |cluster, mut operator| {
+        operator.clock_lag = Duration::from_secs(3_600);
+        let (client, records_path, state_path) = operator.prepare_process(cluster).await;
+        operator.planner.preview_changes(&client, &records_path, &state_path).await.unwrap();
+    });
+}
+
+#[test]
+fn slow_authority_signs_after_all_validators_of_its_epoch_have_stopped() {
+    run_with_operator(async |cluster, mut operator| {
+        let successors = Vec::from_iter((0..6).map(|index| cluster.replace_validator(index, 1)));
+        cluster.append_record(6, |_| {});
+        cluster.publish_schedule().await;
+        cluster.restart(successors).await;
+        operator.state.validators = cluster.schedule.get_last_record().roster.validators.clone();
+        cluster.wait_for_slot(cluster.parameters().get_epoch_start(10)).await;
+        run_authority(cluster, &operator).await.unwrap();
+        cluster.kill(0..6);
+
+        let end_epoch = cluster.schedule.end_epoch();
+        cluster.wait_for_slot(cluster.parameters().get_epoch_start(end_epoch - 1)).await;
+        operator.clock_lag = Duration::from_secs(3_600);
+        run_authority(cluster, &operator).await.unwrap();
+        assert!(cluster.schedule.end_epoch() > end_epoch);
     });
 }
 
