@@ -219,7 +219,13 @@ impl Client {
         let is_ahead =
             |status: &&ValidatorStatus| status.clock_offset_ms > MAX_CLOCK_SKEW.as_millis() as i64;
         let ahead_count = validators.iter().flatten().filter(is_ahead).count();
-        if ahead_count >= self.parameters().confirmation_threshold() && self.sync_clock().await {
+        // Silent validators may have been replaced by the time that the others state.
+        let silent_count = validators.iter().filter(|answer| answer.is_err()).count();
+        let may_be_behind = match ahead_count {
+            0 => silent_count == validators.len() && !self.bootstrap_peers.is_empty(),
+            _ => ahead_count + silent_count >= self.parameters().confirmation_threshold(),
+        };
+        if may_be_behind && self.sync_clock().await {
             return Box::pin(self.poll_network_status()).await;
         }
         // A jump of the network's time may have overtaken whole tenures.

@@ -316,3 +316,14 @@ fn retired_roster_of_the_wall_clock_moves_no_time() {
         assert_stays_in_first_record(cluster, 5).await;
     });
 }
+
+#[test]
+fn status_follows_the_offset_after_most_validators_were_replaced() {
+    for replaced_count in [4, 6] {
+        run_with_six(async |cluster| {
+            replace_with_offset(cluster, 0..replaced_count).await;
+            let status = cluster.create_client().fetch_network_status().await.unwrap();
+            assert_eq!(status.count_assuring(), 6);
+        });
+    }
+}
