@@ -39,6 +39,7 @@ mod release;
 mod repair;
 mod restoration;
 mod retirement;
+mod revalidation;
 mod revision;
 mod root_repair;
 mod seals;
@@ -46,14 +47,16 @@ mod synchronizer;
 mod transfers;
 mod verifier;
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use coreguard_coding::Exports;
 use coreguard_protocol::{
-    SegmentTreeRoot, VerifiedGuarantee, WorkPackageHash, messages::GuaranteeKey,
+    SegmentTreeRoot, VerifiedGuarantee, WorkPackageHash,
+    messages::{GuaranteeKey, ListPosition},
 };
 use coreguard_recovery::{LocalSource, RefinedPackage};
 use coreguard_store::{FileSystem, SigningLog, StateFiles, Store, StoreConfig};
+use parking_lot::Mutex;
 use tokio::time::sleep;
 
 use self::{
@@ -106,6 +109,8 @@ pub struct Custody {
     pub progress: Arc<SyncProgress>,
     releases: Releases,
     skipped_slots: SkippedSlots,
+    /// The stored guarantees that `revalidation` has found invalid under the current schedule.
+    invalid_guarantees: Mutex<BTreeSet<ListPosition>>,
     chain: Arc<Chain>,
     load: Arc<LoadMonitor>,
 }
@@ -132,6 +137,7 @@ impl Custody {
             ),
             releases: Releases::load(catalog.store.files().clone()),
             skipped_slots: SkippedSlots::load(catalog.store.files(), &seals.get_closure()),
+            invalid_guarantees: Mutex::default(),
             catalog,
             seals,
             cache: PackageCache::new(cache_bytes),

@@ -5,7 +5,7 @@ use coreguard_protocol::{
     codec::Encode,
     messages::{
         GuaranteeKey, GuaranteeLookup, ListRequest, ListResponse, MAX_EXPIRED_KEYS,
-        MAX_GUARANTEE_KEYS, PackageRequest, ShardRequest,
+        MAX_GUARANTEE_KEYS, MAX_GUARANTEES_PER_KEY, PackageRequest, ShardRequest,
     },
 };
 use coreguard_request::methods::{
@@ -15,7 +15,7 @@ use coreguard_request::methods::{
 
 use super::{LOOKUPS_PER_JOB, Reads};
 use crate::{
-    custody::Catalog,
+    custody::Custody,
     request::{Call, RequestError},
 };
 
@@ -78,7 +78,8 @@ impl Reads {
             let batch = Vec::from_iter(
                 batch.map(|key| (key, is_synced && !self.custody.seals.is_unsure_of(key))),
             );
-            let lookups = read.run_job(move |catalog| look_up_keys(catalog, batch)).await?;
+            let custody = self.custody.clone();
+            let lookups = read.run_job(move |_| look_up_keys(&custody, batch)).await?;
             remaining_keys = &remaining_keys[lookups.len()..];
             read.call.send_all(&lookups).await?;
         }
@@ -172,12 +173,15 @@ impl Reads {
 /// Returns the [`GuaranteeLookup`] of the first one or more of `keys`, each of which has whether it
 /// may be called unknown.
 fn look_up_keys(
-    catalog: &Catalog,
+    custody: &Custody,
     keys: Vec<(GuaranteeKey, bool)>,
 ) -> Result<Vec<GuaranteeLookup>, RequestError> {
-    let (mut lookups, mut batch_len) = (Vec::new(), 0);
+    let (catalog, mut lookups, mut batch_len) = (&custody.catalog, Vec::new(), 0);
     for (key, is_synced) in keys {
-        let guarantees = catalog.find_guarantees(key)?;
+        let mut guarantees = catalog.find_guarantees(key)?;
+        // A full page may omit an older, valid guarantee.
+        let is_synced = is_synced && guarantees.len() < MAX_GUARANTEES_PER_KEY;
+        guarantees.retain(|guarantee| !custody.is_invalidated(guarantee.into()));
         let lookup = match (guarantees.is_empty(), is_synced) {
             (false, _) => {
                 GuaranteeLookup::Found(guarantees.iter().map(|g| g.guarantee().clone()).collect())

@@ -4,6 +4,7 @@
 
 use std::sync::Arc;
 
+use coreguard_client::{Client, Cursor, Error, PackageFilter};
 use coreguard_network::{Incoming, simulation::get_address};
 use coreguard_node::TaskFailure;
 use coreguard_protocol::{
@@ -11,11 +12,11 @@ use coreguard_protocol::{
     development,
     messages::{GuaranteeKey, NodeStatus, ScheduleRequest, kind},
 };
-use coreguard_simulation::{Cluster, ClusterConfig, HostIndex};
+use coreguard_simulation::{Cluster, ClusterConfig, HostIndex, TestPackage, Violation, simulate};
 use coreguard_store::FileSystem;
 use futures::FutureExt;
 
-use crate::support::*;
+use crate::{follow::collect_hashes, support::*};
 
 fn build_config(validator_count: u16) -> ClusterConfig {
     ClusterConfig { epoch_count: 2, ..ClusterConfig::new(1, validator_count) }
@@ -253,7 +254,7 @@ fn confirmed_record_never_changes() {
 }
 
 /// Returns a client that has started while only validator 0 ran. Afterwards, all the others run.
-async fn create_misled_client(cluster: &mut Cluster) -> coreguard_client::Client {
+async fn create_misled_client(cluster: &mut Cluster) -> Client {
     cluster.kill([0]);
     cluster.append_record(100, |_| {});
     cluster.publish_schedule().await;
@@ -418,6 +419,121 @@ fn online_verification_fails_if_an_unconfirmed_record_contradicts_the_receipt() 
         append_signed(get_schedule(cluster, 0), 1_000, |_| {});
         let client = crate::retired_rosters::create_new_client(cluster);
         let result = client.verify_receipt_online(receipt).await;
-        assert!(matches!(result, Err(coreguard_client::Error::UnconfirmedRecord(2))));
+        assert!(matches!(result, Err(Error::UnconfirmedRecord(2))));
+    });
+}
+
+/// As [`run_with`], but the first `dropped_count` hosts may sign as their own record assigns them.
+fn run_split(
+    validator_count: u16,
+    dropped_count: HostIndex,
+    scenario: impl AsyncFnOnce(&mut Cluster),
+) {
+    let mut violations = simulate(build_config(validator_count), async |cluster| {
+        cluster.wait_for_rotation().await;
+        scenario(cluster).await;
+    })
+    .violations;
+    violations.retain(
+        |each| !matches!(each, Violation::NotCurrent { host, .. } if *host < dropped_count),
+    );
+    assert_eq!(violations, []);
+}
+
+/// Gives the first `dropped_count` hosts a record with other guarantors, and submits a package to a
+/// pair of them that only this record assigns.
+async fn submit_under_dropped_record(
+    cluster: &mut Cluster,
+    dropped_count: HostIndex,
+) -> Arc<TestPackage> {
+    append_signed(&cluster.schedule, 100, |record| record.seed = [0; 32]);
+    for host in cluster.list_hosts() {
+        // This defers the automatic repair.
+        cluster.get_host(host).behavior.lock().rewrite = Some(Box::new(|context, message| {
+            (context.kind != kind::GET_SCHEDULE_RANGE || !context.is_initiator).then_some(message)
+        }));
+        let seed = [(host < dropped_count).into(); 32];
+        append_signed(get_schedule(cluster, host), 100, |record| record.seed = seed);
+    }
+    let guarantor = loop {
+        cluster.wait_for_rotation().await;
+        let (slot, kept) = (cluster.get_slot(), cluster.get_guarantors(0));
+        let epoch = get_schedule(cluster, 0).get_epoch_at(slot).unwrap();
+        let group = epoch.get_guarantors(0, slot).unwrap();
+        let signers = Vec::from_iter(group.into_iter().filter(|&host| host < dropped_count));
+        if signers.len() >= 2 && group.iter().filter(|host| kept.contains(host)).count() < 2 {
+            break signers[0];
+        }
+    };
+    let package = prepare_small(cluster, 0);
+    let _ = cluster.create_client().submit_to(guarantor, &package.signed, Default::default()).await;
+    for host in 0..dropped_count {
+        wait_for_shards(cluster, host, std::slice::from_ref(&package), 10).await;
+    }
+    cluster.wait_slots(40).await;
+    cluster.list_hosts().for_each(|host| cluster.get_host(host).behavior.lock().rewrite = None);
+    package
+}
+
+/// The operator guide's procedure.
+async fn delete_schedules(cluster: &mut Cluster, dropped_count: HostIndex) {
+    cluster.kill(0..dropped_count);
+    for host in 0..dropped_count {
+        cluster.get_host(host).disk.remove("/data/logs/schedule".as_ref()).unwrap();
+    }
+    cluster.restart(0..dropped_count).await;
+}
+
+fn check_reads_after_repair(validator_count: u16, dropped_count: HostIndex) {
+    run_split(validator_count, dropped_count, async |cluster| {
+        let dropped = submit_under_dropped_record(cluster, dropped_count).await;
+        if 3 * dropped_count > validator_count {
+            delete_schedules(cluster, dropped_count).await;
+        }
+        restart_exited(cluster, 30).await;
+        let package = certify_small(cluster, 0).await;
+        cluster.wait_slots(40).await;
+
+        let client = cluster.create_client();
+        let listed = client.list_guarantees(0, 0..Slot::MAX).await.unwrap();
+        assert_eq!(Vec::from_iter(listed.iter().map(|each| each.package_hash())), [package.hash()]);
+        let filter = PackageFilter { cores: [0].into(), builder: None };
+        let cursor = Cursor::new(cluster.schedule.network(), filter, 0);
+        let mut follower = client.follow(cursor).unwrap();
+        assert_eq!(collect_hashes(cluster, &mut follower, 10).await, [package.hash()]);
+        assert!(follower.cursor().get_first_open_slot() > dropped.signed.anchor_slot);
+
+        // The denial then needs a validator that stores the invalid guarantee.
+        cluster.kill([validator_count - 1]);
+        let result = client.find_guarantee(GuaranteeKey::Package(dropped.hash())).await;
+        assert!(matches!(result, Err(Error::NotFound(_))), "{result:?}");
+    });
+}
+
+#[test]
+fn reports_of_a_manually_dropped_record_fail_no_read() {
+    for (validator_count, dropped_count) in [(6, 3), (9, 4), (9, 5)] {
+        check_reads_after_repair(validator_count, dropped_count);
+    }
+}
+
+#[test]
+fn reports_of_an_automatically_dropped_record_fail_no_read() {
+    for (validator_count, dropped_count) in [(6, 2), (9, 3)] {
+        check_reads_after_repair(validator_count, dropped_count);
+    }
+}
+
+#[test]
+fn certified_report_of_a_dropped_record_is_not_denied() {
+    run_split(6, 5, async |cluster| {
+        let package = submit_under_dropped_record(cluster, 5).await;
+        delete_schedules(cluster, 5).await;
+        cluster.wait_slots(60).await;
+        assert!(cluster.list_hosts().all(|host| has_true_records(cluster, host)));
+        let key = GuaranteeKey::Package(package.hash());
+        let result = cluster.create_client().find_guarantee(key).await;
+        assert!(!matches!(result, Err(Error::NotFound(_))), "{result:?}");
+        assert!((0..5).all(|host| cluster.has_shards(host, std::slice::from_ref(&package))));
     });
 }
