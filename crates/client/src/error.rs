@@ -72,6 +72,12 @@ pub enum Error {
          are unreachable, are syncing, or reach too few peers"
     )]
     TooFewSynced { quorum: usize, actual: usize },
+    #[error(
+        "package {} is still stored and readable, but validators sign no new receipt for it, because \
+         a clock jump or an outage has moved the network's time past its retention end slot",
+        to_hex(.0)
+    )]
+    Overtaken(WorkPackageHash),
     #[error("the cursor is damaged, or is not a follower's cursor")]
     InvalidCursor,
     #[error("the cursor belongs to another network")]

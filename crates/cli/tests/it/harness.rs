@@ -5,10 +5,13 @@ use std::{
     io::{BufRead, BufReader},
     path::PathBuf,
     process::{Child, Command, Output, Stdio},
+    sync::Arc,
     thread::sleep,
     time::{Duration, Instant},
 };
 
+use coreguard_protocol::Network;
+use coreguard_store::{Identity, OsFileSystem, Store, StoreConfig};
 use rand::{RngCore, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rustix::process::{Pid, Signal, kill_process};
@@ -102,6 +105,24 @@ impl Workspace {
         BufReader::new(process.0.stdout.take().unwrap()).read_line(&mut line).unwrap();
         assert!(line.starts_with("ready"), "{line:?}");
         (process, line)
+    }
+
+    /// Opens the store of each validator of the stopped devnet.
+    pub fn open_stores(&self) -> Vec<Store> {
+        let network = Network::from_json(&self.read_text("net/network.json")).unwrap();
+        let mut stores = Vec::new();
+        for (index, validator) in network.first_record().roster.validators.iter().enumerate() {
+            let config = StoreConfig {
+                directory: self.get_path(&format!("net/validator-{index}/data")),
+                identity: Identity {
+                    network_id: network.id(),
+                    validator_key: validator.ed25519.into(),
+                },
+                retention_slots: network.parameters().retention_slots,
+            };
+            stores.push(Store::open(Arc::new(OsFileSystem), config).unwrap());
+        }
+        stores
     }
 
     pub fn get_validator_pid(&self, index: u16) -> Pid {

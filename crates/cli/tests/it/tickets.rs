@@ -1,10 +1,9 @@
 //! `coreguard tickets` on a devnet.
 
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
-use coreguard_protocol::{Network, codec};
+use coreguard_protocol::codec;
 use coreguard_runtime::{Clock, SystemClock};
-use coreguard_store::{Identity, OsFileSystem, Store, StoreConfig};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
@@ -40,18 +39,8 @@ fn epoch_option_follows_a_network_that_is_ahead_of_the_local_clock() {
     let devnet = workspace
         .start_devnet("--validators 6 --slot-ms 1000 --epoch-slots 600 --tickets-per-validator 1");
     assert!(devnet.stop(Signal::TERM));
-    let network = Network::from_json(&workspace.read_text("net/network.json")).unwrap();
     let floor_ms = (SystemClock.now() + Duration::from_secs(2 * 600)).as_millis() as u64;
-    for (index, validator) in network.first_record().roster.validators.iter().enumerate() {
-        let config = StoreConfig {
-            directory: workspace.get_path(&format!("net/validator-{index}/data")),
-            identity: Identity {
-                network_id: network.id(),
-                validator_key: validator.ed25519.into(),
-            },
-            retention_slots: network.parameters().retention_slots,
-        };
-        let store = Store::open(Arc::new(OsFileSystem), config).unwrap();
+    for store in workspace.open_stores() {
         store.files().write_state("time-floor", &codec::encode(&[floor_ms, 0])).unwrap();
     }
     let _devnet = workspace.start_devnet("");

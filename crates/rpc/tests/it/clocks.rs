@@ -9,6 +9,7 @@ use std::{
 };
 
 use coreguard_client::Client;
+use coreguard_protocol::Parameters;
 use coreguard_runtime::{Clock, SystemClock};
 use jsonrpsee::core::client::ClientT;
 use serde_json::Value;
@@ -63,4 +64,40 @@ async fn validator_whose_clock_is_ahead_submits_at_the_networks_time() {
         }
         assert!(expected.contains(&actual), "{actual:?}");
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn overtaken_package_is_not_denied() {
+    let clock = Arc::new(SteppedClock { is_ahead: false.into() });
+    let mut environments = bind_environments();
+    environments.iter_mut().for_each(|environment| environment.clock = clock.clone());
+    let parameters = Parameters { retention_slots: 1_200, ..build_parameters() };
+    let test = TestNetwork::start_in(parameters, environments).await;
+    let client = Client::connect(test.network.clone()).unwrap();
+    client.wait_for_signable_slot(0).await.unwrap();
+    let package = test.sign_package(0, &build_file(100), &get_builder_key());
+    let _: Value = connect_http(&test.servers[0])
+        .request("coreguard_submitAndWait", build_submit_params(&package))
+        .await
+        .unwrap();
+
+    clock.is_ahead.store(true, Relaxed);
+    wait_until(async || {
+        client.sync_clock().await;
+        client.skip_expired_anchors(package.anchor_slot).await > package.anchor_slot
+    })
+    .await;
+    let server = connect_http(&test.servers[1]);
+    let query_package = async |method| server.request::<Value, _>(method, (package.hash(),)).await;
+    // A lookup may fail while validators resynchronize, but must never deny the package.
+    wait_until(async || {
+        let result = query_package("coreguard_packageStatus").await;
+        result.map(|status| assert_eq!(status["status"], "guaranteed")).is_ok()
+    })
+    .await;
+    wait_until(async || {
+        let error = expect_call_error(query_package("coreguard_receipt").await);
+        error.message().contains("is still stored")
+    })
+    .await;
 }

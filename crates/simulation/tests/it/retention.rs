@@ -4,9 +4,9 @@
 
 use std::{path::Path, sync::Arc};
 
-use coreguard_client::{Error, Source};
+use coreguard_client::{Cursor, Error, Follower, PackageFilter, Source};
 use coreguard_protocol::{
-    Slot, codec,
+    Slot, WorkPackageHash, codec,
     messages::{
         GuaranteeKey, HandoverReply, HandoverStatement, ListPosition, ListRequest, ListResponse,
         SegmentsRequest, ShardRequest, kind,
@@ -314,6 +314,74 @@ fn overtaken_package_is_listed() {
         cluster.restart(0..2).await;
         cluster.wait_slots(LONG_RETENTION_SLOTS - 40).await;
         assert_eq!(list_hashes().await, expected[1..]);
+    });
+}
+
+fn create_follower(cluster: &mut Cluster) -> Follower {
+    let client = cluster.create_client();
+    let filter = PackageFilter { cores: [0].into(), builder: None };
+    client.follow(Cursor::new(client.network(), filter, 0)).unwrap()
+}
+
+/// Returns the hashes of the next packages of `follower`, until it finds none for 10 slots.
+async fn collect_hashes(cluster: &Cluster, follower: &mut Follower) -> Vec<WorkPackageHash> {
+    let (timeout, mut hashes) = (cluster.parameters().slot_duration() * 10, Vec::new());
+    while let Ok(result) = tokio::time::timeout(timeout, follower.next_package()).await {
+        hashes.push(result.unwrap().package_hash());
+    }
+    hashes
+}
+
+#[test]
+fn new_follower_returns_overtaken_packages_and_resumes_until_their_deletion() {
+    run_with(build_long_config(10_000), async |cluster| {
+        let mut paused = create_follower(cluster);
+        assert!(paused.advance_cursor().await.unwrap().is_none());
+        let [first] = certify_and_jump(cluster, JUMP_SLOTS).await;
+        let [second] = certify_and_jump(cluster, LONG_JUMP_SLOTS).await;
+        let expected = [first.hash(), second.hash(), certify_small(cluster, 0).await.hash()];
+        let (mut follower, client) = (create_follower(cluster), cluster.create_client());
+        assert_eq!(follower.next_package().await.unwrap().package_hash(), expected[0]);
+        let cursor = follower.cursor().clone();
+        assert_eq!(collect_hashes(cluster, &mut follower).await, expected[1..]);
+        let mut resumed = client.follow(cursor).unwrap();
+        assert_eq!(collect_hashes(cluster, &mut resumed).await, expected[1..]);
+        cluster.wait_slots(LONG_RETENTION_SLOTS - 60).await;
+        assert!(matches!(paused.next_package().await, Err(Error::ExpiredCursor { .. })));
+        let mut follower = create_follower(cluster);
+        assert_eq!(collect_hashes(cluster, &mut follower).await, expected[1..]);
+    });
+}
+
+#[test]
+fn followers_return_an_overtaken_package_once_a_quorum_is_back() {
+    run_with(build_long_config(10_000), async |cluster| {
+        let mut followers = [create_follower(cluster), create_follower(cluster)];
+        assert_eq!(collect_hashes(cluster, &mut followers[0]).await, []);
+        let [package] = certify_and_jump(cluster, JUMP_SLOTS).await;
+        cluster.kill(0..2);
+        for follower in &mut followers {
+            assert_eq!(collect_hashes(cluster, follower).await, []);
+        }
+        cluster.restart(0..2).await;
+        cluster.wait_slots(10).await;
+        for follower in &mut followers {
+            assert_eq!(collect_hashes(cluster, follower).await, [package.hash()]);
+        }
+    });
+}
+
+/// An open bug: see `journal/bug-overtaken-package-has-no-receipt.md`.
+#[test]
+#[should_panic(expected = "the overtaken package has no receipt")]
+fn receipt_of_an_overtaken_package_is_collected() {
+    run_with(build_long_config(10_000), async |cluster| {
+        let [package] = certify_and_jump(cluster, JUMP_SLOTS).await;
+        let client = cluster.create_client();
+        let guarantee = client.find_guarantee(GuaranteeKey::Package(package.hash())).await.unwrap();
+        let result = client.collect_receipt(&guarantee).await.map(drop);
+        assert!(matches!(result, Ok(()) | Err(Error::Overtaken(_))), "{result:?}");
+        result.expect("the overtaken package has no receipt");
     });
 }
 
