@@ -10,4 +10,4 @@ It was a known issue, left by `bug-overtaken-data-not-copied.md`, and has no scr
 
 **Cost.** Without a jump, one CE 228 poll whenever an open slot has expired, as at the start of a new follower. An outage of the whole network looks like a jump, so followers then also return stored packages whose `retention_end_slot` has passed.
 
-**Limits.** Validators keep no earlier counts for expired slots (CE 243), so an overtaken package waits for a quorum of holders. Until then, a new follower may return later packages first.
+**Open.** Validators keep no earlier counts for expired slots (CE 243), so an overtaken package waits for a quorum of holders. Until then, a new follower may return later packages first, and it misses those that are deleted before a quorum returns. The expected failure is `overtaken_package_is_followed_without_a_quorum`.

@@ -371,6 +371,19 @@ fn followers_return_an_overtaken_package_once_a_quorum_is_back() {
     });
 }
 
+/// An open bug: see `journal/bug-follower-skips-overtaken-data.md`.
+#[test]
+#[should_panic(expected = "the overtaken package waits for a quorum")]
+fn overtaken_package_is_followed_without_a_quorum() {
+    run_with(build_long_config(10_000), async |cluster| {
+        let [package] = certify_and_jump(cluster, JUMP_SLOTS).await;
+        cluster.kill(0..2);
+        let mut follower = create_follower(cluster);
+        let hashes = collect_hashes(cluster, &mut follower).await;
+        assert_eq!(hashes, [package.hash()], "the overtaken package waits for a quorum");
+    });
+}
+
 /// An open bug: see `journal/bug-overtaken-package-has-no-receipt.md`.
 #[test]
 #[should_panic(expected = "the overtaken package has no receipt")]
