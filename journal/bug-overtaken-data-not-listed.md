@@ -6,7 +6,7 @@ It was a known issue, left by `bug-overtaken-data-not-copied.md`. With six proce
 
 **Fix.** Both clients start at the [validators' running time](bug-status-omits-overtaken-predecessor.md), and merge CE 208 pages for the overtaken slots. A validator that has skipped such slots is not synced for clients until it has compared them. A request for all cores skips the empty slots of the jump. RPC calls an overtaken package `guaranteed`, and fails to collect its receipt instead of denying it.
 
-**Tests.** `overtaken_package_is_listed`, `empty_disk_does_not_deny_an_overtaken_package_in_a_listing` and Python's `test_package_that_the_floors_have_overtaken_is_listed`. The CLI has `overtaken_package_is_printed`, and RPC `overtaken_package_is_not_denied`.
+**Tests.** `overtaken_package_is_listed`, `empty_disk_does_not_deny_an_overtaken_package_in_a_listing` and Python's `test_package_that_the_floors_have_overtaken_is_listed`. RPC's `overtaken_package_is_not_denied` fails without its part of the fix. The CLI's `overtaken_package_is_printed` checks `list` end to end, but also passes without the overtaken windows of `commands/list.rs`. Those are used only if the local clock calls `--from-slot` expired, and have no test.
 
 **Cost.** A listing that starts before retention polls the running times. After a jump or an outage of the whole network, it also has packages whose `retention_end_slot` has passed, and fails while more than a third have not compared those slots. A validator that invents entries can make a listing visit every empty slot of the jump, which costs time but omits nothing.
 
