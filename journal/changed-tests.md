@@ -113,3 +113,16 @@ Four testers, who wrote none of the changes, read those after 95cd0dd. Changes t
 | `expired_parents_are_verified_after_refills_of_over_a_third` | It became an expected failure. | Weaker. A verdict from fewer holders could validate a false mapping. |
 | `upgrade_of_all_validators_at_once_does_not_delay_deletion` | It writes the floor as 0.2.0 does. | As strict for an upgrade. Its old case is the expected failure `verdicts/lost_running_times_delay_deletion`. |
 | Black-box `faults.py` | It restores `identity` if no section has a copy. | Weaker, since the refusal to start is not asserted. |
+
+## The repair of expired roots, and `outcomes.rs`
+
+A tester who wrote none of these changes read them without running them.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `check_audit_after_refills` | With one validator down, it requires a verdict where it accepted a retriable error. | Stricter. `audit_is_retriable_while_a_silent_validator_could_confirm_a_root` keeps that error, with rewritten replies instead of wiped disks. |
+| `expired_parents_are_verified_after_refills_of_over_a_third` | It must pass again, also with eight refills. | Stricter |
+| `refilled_validators_do_not_confirm_one_of_two_roots` | One refill and five holders of nine, instead of two and four | Stricter. A counted empty reply still fails it, and so does a wrong copy. |
+| `import_by_root_is_verified_after_refills_of_over_a_third` | It empties the refilled validators' replies. | As strict. The reader gets the same replies. |
+| `slow_validators_do_not_block_the_imports_of_another` | Seeds 2 to 10 are a new expected failure. | As strict. It passes only with some schedules, so its pass shows no fix. |
+| `submit_that_is_killed_after_the_guarantee_resumes` | It waits, with a timeout, until the package is listed. | As strict for what is promised, since `list` must have only certified packages. The wait precedes the resubmission, and all assertions remain. |
