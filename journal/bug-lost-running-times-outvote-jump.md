@@ -10,6 +10,6 @@ An independent tester of the last fixes found it with `revisions/lost_running_ti
 
 **Test.** `two_thirds_without_a_running_time_do_not_outvote_a_jump`. `upgrade_of_all_validators_at_once_does_not_delay_deletion` had kept this release's floor, which is the lost case. It now writes the floor as 0.2.0 does.
 
-**Cost.** If all validators are upgraded at once, and over a third restart again in the four slots before that is confirmed, deletion can be late by one retention period.
+**Cost.** If all validators are upgraded at once, and over a third restart again in the four slots before that is confirmed, deletion was late by one retention period, until [that state was saved](bug-restart-after-upgrade-delays-deletion.md).
 
 Two thirds that lost `state/time-floor` as well [looked like release 0.1.0](bug-lost-floors-taken-for-upgrade.md).

@@ -11,7 +11,8 @@ use tokio::time::sleep;
 use super::{Chain, SavedFloor, floor::to_milliseconds};
 use crate::{custody::DataDirectory, timing::CLOCK_CHECK_INTERVAL};
 
-/// The running time, and the running time and confirmed time of each mark, in milliseconds.
+/// The running time, and the running time and confirmed time of each mark, in milliseconds. Then
+/// `may_be_upgraded`, since the first run overwrites the files that show an upgrade.
 const RETENTION_STATE: &str = "running-time";
 /// A longer tick may be a jump of the clocksource, which moves the raw clock too.
 const MAX_TICK_SLOTS: u32 = 2;
@@ -69,7 +70,8 @@ impl RetentionClock {
     }
 
     fn decode(bytes: &[u8]) -> Option<Self> {
-        let (running_ms, marks) = codec::decode::<(u64, Vec<[u64; 2]>)>(bytes).ok()?;
+        let (running_ms, marks, may_be_upgraded) =
+            codec::decode::<(u64, Vec<[u64; 2]>, bool)>(bytes).ok()?;
         let marks = marks.into_iter().map(|mark| {
             let [running_time, confirmed_time] = mark.map(Duration::from_millis);
             Mark { running_time, confirmed_time }
@@ -77,7 +79,7 @@ impl RetentionClock {
         Some(Self {
             running_time: Duration::from_millis(running_ms),
             marks: marks.collect(),
-            may_be_upgraded: false,
+            may_be_upgraded,
         })
     }
 
@@ -85,7 +87,7 @@ impl RetentionClock {
         let encode_mark =
             |mark: &Mark| [mark.running_time, mark.confirmed_time].map(to_milliseconds);
         let marks = Vec::from_iter(self.marks.iter().map(encode_mark));
-        codec::encode(&(to_milliseconds(self.running_time), marks))
+        codec::encode(&(to_milliseconds(self.running_time), marks, self.may_be_upgraded))
     }
 
     /// Returns `None` until a time has been confirmed.
@@ -98,7 +100,7 @@ impl RetentionClock {
         self.marks.first().is_some_and(|mark| mark.running_time.is_zero())
     }
 
-    /// Returns the time that is saved, and that peers are told.
+    /// Returns the time that peers are told.
     pub(super) fn get_stated_time(&self) -> Option<Duration> {
         self.get_time().filter(|_| !self.may_be_upgraded)
     }
@@ -203,7 +205,7 @@ impl Chain {
     pub fn save_running_time(&self, files: &StateFiles) -> Result<(), coreguard_store::Error> {
         let value = {
             let clock = self.retention_clock.lock();
-            clock.get_stated_time().map(|_| clock.encode())
+            clock.get_time().map(|_| clock.encode())
         };
         value.map_or(Ok(()), |value| files.append_state(RETENTION_STATE, &value))
     }

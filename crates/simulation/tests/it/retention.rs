@@ -695,6 +695,25 @@ fn lost_state_files_are_not_taken_for_an_upgrade() {
 }
 
 #[test]
+fn restart_before_an_upgrade_is_confirmed_does_not_delay_deletion() {
+    run_with(build_long_config(10_000), async |cluster| {
+        let packages = [certify_small(cluster, 0).await];
+        cluster.wait_slots(LONG_RETENTION_SLOTS).await;
+        cluster.kill(cluster.list_hosts());
+        cluster.wait_slots(1).await;
+        cluster.list_hosts().for_each(|host| write_floor_as_earlier_release(cluster, host));
+        remove_state_files(cluster, &["running-time"]);
+        cluster.restart(cluster.list_hosts()).await;
+        cluster.wait_slots(3).await;
+        cluster.kill(cluster.list_hosts());
+        cluster.restart(cluster.list_hosts()).await;
+        assert!(cluster.has_shards(0, &packages));
+        cluster.wait_slots(29).await;
+        assert!((0..6).all(|host| !cluster.has_shards(host, &packages)));
+    });
+}
+
+#[test]
 fn upgrade_from_a_release_without_a_floor_does_not_delay_deletion() {
     run_with(build_long_config(10_000), async |cluster| {
         let packages = [certify_small(cluster, 0).await];
