@@ -7,7 +7,7 @@ from collections.abc import Sequence
 from dataclasses import replace
 from functools import partial
 from typing import Any
-from unittest.mock import AsyncMock, patch
+from unittest.mock import AsyncMock, MagicMock, patch
 
 import pytest
 from harness import Deployment, assert_idle_until, run_cli, start_cli, start_devnet
@@ -159,6 +159,8 @@ async def test_faulty_listers_hide_no_package(devnet, client, receipt, fault, mo
         devnet.mock_validators(range(3), {208: [reply], 205: [], 232: []}) as (network, kinds),
         Client(network) as other_client,
     ):
+        # The order of earlier replies must not put the six honest listers first.
+        other_client._peers._poll_reply_times = MagicMock(get=lambda _, default: default)
         reports = [each.guarantee.report for each in await other_client.list_packages(1)]
     assert kinds.count(208) >= 3
     assert receipt.report in reports
