@@ -92,6 +92,8 @@ struct Model {
     has_liars: bool,
     /// Whether disks are lost and liars recover.
     has_recoveries: bool,
+    /// Whether a recovering validator counts itself among those that have not excluded the report.
+    counts_own_empty_disk: bool,
     decide: fn(&Votes, &Parameters, bool) -> Decision,
     is_final: fn(&Votes, &Parameters) -> bool,
     should_withdraw: fn(&Votes, &Parameters) -> bool,
@@ -119,6 +121,7 @@ const MODEL: Model = Model {
     validator_count: 6,
     has_liars: true,
     has_recoveries: true,
+    counts_own_empty_disk: true,
     decide: Votes::decide,
     is_final: Votes::is_excluded_by_quorum,
     should_withdraw: Votes::is_excluded_by_two_thirds,
@@ -363,7 +366,10 @@ impl Model {
             }
             match (self.decide)(votes, parameters, statement == Excluded) {
                 Decision::Admit | Decision::AdmitWithinQuota => {
-                    steps.extend(can_admit.then(|| change(Held)))
+                    let is_verified = self.counts_own_empty_disk
+                        || !validator.is_recovering
+                        || votes.count_all() - votes.get_count(Excluded) > parameters.two_thirds();
+                    steps.extend((can_admit && is_verified).then(|| change(Held)))
                 }
                 Decision::Restore if can_restore => steps.push(revision),
                 Decision::Exclude if statement != Open => steps.push(change(Excluded)),
@@ -429,9 +435,18 @@ impl Model {
         &self,
         is_selected: impl Fn(&Violation) -> bool,
     ) -> Result<BTreeSet<State>, (Violation, State)> {
-        let parameters = &self.get_parameters();
         let validators = vec![NEW_VALIDATOR; self.validator_count.into()];
-        let mut queue = vec![State { validators, ..State::default() }];
+        self.explore_from(State { validators, ..State::default() }, is_selected)
+    }
+
+    /// As [`Self::explore`], starting at `initial_state`.
+    fn explore_from(
+        &self,
+        initial_state: State,
+        is_selected: impl Fn(&Violation) -> bool,
+    ) -> Result<BTreeSet<State>, (Violation, State)> {
+        let parameters = &self.get_parameters();
+        let mut queue = vec![initial_state];
         let mut visited = BTreeSet::from_iter(queue.clone());
         while let Some(state) = queue.pop() {
             let tallies = self.list_tallies(&state, true);
@@ -678,4 +693,58 @@ fn model_detects_either_decision_with_one_silent_validator() {
         false => votes.decide(parameters, has_excluded),
     };
     assert_violation(Model { decide, ..MODEL }, Violation::LateReportStored);
+}
+
+const SHARD_HOLDER: Validator = Validator { statement: Held, has_shard: true, ..NEW_VALIDATOR };
+const EXCLUDER: Validator = Validator { statement: Excluded, ..NEW_VALIDATOR };
+
+/// Returns a state in which an expired report is certified, after two of its five excluders have got
+/// back old disks with its shards. See `journal/bug-expired-package-gets-receipt.md`.
+fn find_certificate_after_disks_return(model: Model) -> Option<State> {
+    let initial_state = State {
+        validators: [[SHARD_HOLDER; 3], [EXCLUDER; 3]].concat(),
+        is_witnessed: true,
+        has_window_ended: true,
+        is_expired: true,
+        ..State::default()
+    };
+    let is_selected = |violation: &_| *violation == Violation::ExpiredReportCertified;
+    model.explore_from(initial_state, is_selected).err().map(|(_, state)| state)
+}
+
+#[test]
+#[should_panic(expected = "the expired report is certified")]
+fn expired_report_stays_uncertified_after_disks_return() {
+    let state = find_certificate_after_disks_return(Model { has_liars: false, ..MODEL });
+    assert_eq!(state, None, "the expired report is certified");
+}
+
+#[test]
+fn returned_disks_certify_no_expired_report_without_another_fault() {
+    let model = Model { has_liars: false, has_recoveries: false, ..MODEL };
+    assert_eq!(find_certificate_after_disks_return(model), None);
+}
+
+#[test]
+fn model_detects_returned_disks_although_an_empty_disk_omits_its_own_statement() {
+    let model = Model { has_liars: false, counts_own_empty_disk: false, ..MODEL };
+    assert!(find_certificate_after_disks_return(model).is_some());
+}
+
+#[test]
+fn model_detects_returned_disks_although_nobody_admits_the_report() {
+    let model = Model { has_recoveries: false, decide: |_, _, _| Decision::Undecided, ..MODEL };
+    assert!(find_certificate_after_disks_return(model).is_some());
+}
+
+/// If the liars state exclusions, a holder and an empty disk get the tallies of that expired report.
+#[test]
+fn certified_report_can_have_the_tallies_of_returned_disks() {
+    let states = MODEL.explore(|_| true).unwrap();
+    let empty_disk = Validator { statement: Absent, is_recovering: true, ..NEW_VALIDATOR };
+    for honest_non_holders in [[EXCLUDER].as_slice(), &[empty_disk, EXCLUDER]] {
+        let validators = [&[SHARD_HOLDER; 3], honest_non_holders].concat();
+        let is_expected = |state: &State| state.is_certified && state.validators == validators;
+        assert!(states.iter().any(is_expected), "no certified state has {validators:?}");
+    }
 }
