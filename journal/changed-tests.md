@@ -126,3 +126,13 @@ A tester who wrote none of these changes read them without running them.
 | `import_by_root_is_verified_after_refills_of_over_a_third` | It empties the refilled validators' replies. | As strict. The reader gets the same replies. |
 | `slow_validators_do_not_block_the_imports_of_another` | Seeds 2 to 10 are a new expected failure. | As strict. It passes only with some schedules, so its pass shows no fix. |
 | `submit_that_is_killed_after_the_guarantee_resumes` | It waits, with a timeout, until the package is listed. | As strict for what is promised, since `list` must have only certified packages. The wait precedes the resubmission, and all assertions remain. |
+
+## Overtaken packages, faulty listers and the third proxy
+
+A tester who wrote none of these changes read them without running them.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `test_report_that_expires_long_after_its_last_denial_is_an_error` | It also mocks the first stored slot as 1. | As strict. That is the first retained slot of the mocked floors, so only the undecided report expires, and the assertion is the same. It does not cover the poll of running times. |
+| `test_faulty_listers_hide_no_package` | The client ignores the order of earlier replies. | As strict. All faults and assertions remain, including that the mocks get at least three listing requests. |
+| `validator_that_answers_only_the_sender_fails_the_ticket` | The validator is cut off from three proxies instead of two, with a ticket whose third proxy is not the sender. | As strict. A third proxy now serves missing validators, so the case needs that cut. The holders and the outcome are asserted as before. |
