@@ -6,12 +6,19 @@ An independent tester of restores found it with `restore/repaired_split_stops_li
 
 The automatic repair had half of the mistake. Two thirds exclude the minority's reports, so it withdraws them. But it still served their guarantees, and a lookup of one failed while another validator was down.
 
-**Fix.** Each process verifies again the guarantees that earlier ones stored and did not count as certified. It withdraws the report of an invalid one if a quorum answers, more than a third lack the report, and every other holder replies without a valid guarantee. Lookups omit a guarantee that is both invalid and withdrawn. Nothing is deleted, a quorum of stored shards still reverses the withdrawal, and clients are unchanged.
+**Fix, for the automatic repair.** Each process verifies again the guarantees of the withdrawn reports that earlier ones stored, once each. Lookups omit a guarantee that is both invalid and withdrawn. No voting rule changes, and the validator's seal already states an exclusion of that report. `reports_of_an_automatically_dropped_record_fail_no_read` fails without the fix, and passes with six and nine validators.
 
-More than a third cannot truly lack a certified report. If liars say so, any honest holder of a valid guarantee that answers prevents the withdrawal. `seal_model.rs` has no invalid guarantees, so it does not cover this rule.
+**Failed attempt, for the manual repair.** A holder withdrew an unconfirmed report with an invalid guarantee if a quorum answered, more than a third lacked the report, and no other holder that answered had a valid guarantee. That repaired splits of three of six, and of four and five of nine. A review found that it denies certified reports, so it was removed.
+
+With V = 3f, a certificate has only f + 1 honest holders, and f - 1 honest validators may lack the report. One of those and f liars reach the threshold. Once the holders withdraw, two thirds state an exclusion, and clients answer "not found". `certified_report_of_a_dropped_record_is_not_denied_with_a_third_lying` got that answer with the rule, and passes without it.
+
+By argument, the receipt can even be valid under the kept record. An assurance covers the report and not its guarantors, so both records' guarantors can sign one report. The holders of the valid guarantee may be liars, or outside the quorum that answers.
+
+No other threshold helps. To three holders of six, an even split looks the same as a certificate with two liars that hide their assurances. Only two thirds without the report rule out a certificate, and the existing rules withdraw it then.
 
 **Rejected, not built.** Counting an invalid reply as a denial lets a client with a false record deny certified packages. Withdrawing after a failed verification alone does the same on a validator.
 
-**Tests.** `reports_of_a_manually_dropped_record_fail_no_read` and `reports_of_an_automatically_dropped_record_fail_no_read`, with six and nine validators. `certified_report_of_a_dropped_record_is_not_denied` guards the conditions.
+**Still open.** If more than a third list a report of the dropped record, listings and followers fail on its slot until it expires.
 
-**Cost and limits.** After a start, one verification per unconfirmed or withdrawn report, and per round interval one page of the unclosed slots. A liar that lists such a report and answers no lookup delays its withdrawal. A report that at most a third lack stays held although nobody can verify it, so listings of its slot fail until it expires. That takes the loss of a record that two thirds held.
+- `reports_of_a_manually_dropped_record_fail_no_read` is the expected failure for an even split, and `certified_reports_of_a_dropped_record_fail_no_read` for a record that five of six held.
+- A liar that lists the report counts towards that third, also after an automatic repair. No test covers that.

@@ -64,11 +64,6 @@ impl Certifications {
         position.anchor_slot < checked.checked_end && !checked.unconfirmed.contains(&position)
     }
 
-    /// Returns the reports of the checked slots for which no quorum of holders has been counted.
-    pub fn list_unconfirmed(&self) -> BTreeSet<ListPosition> {
-        self.copy_checked().unconfirmed
-    }
-
     /// Forgets the slots from `slot` on. It blocks on the disk.
     pub fn rewind(&self, slot: Slot) -> Result<(), RequestError> {
         let mut checked = self.copy_checked();
