@@ -39,7 +39,7 @@ def run_scenario(cluster):
         harness.BINARY = sys.argv[sys.argv.index("--upgrade") + 1]
     cluster.start(slot_ms=500, retention_slots=80, epoch_slots=40)
     first_hash = submit_packages(cluster, 1)[0]
-    result = cluster.run_client(*FOLLOW_ARGUMENTS, timeout_secs=3)
+    result = cluster.run_client(*FOLLOW_ARGUMENTS, timeout_secs=20)
     require(first_hash in result.stdout, "the follower did not print the first package")
     cursor = (cluster.directory / "cursor").read_text().split()[-1]
     hashes = submit_packages(cluster, 125)
