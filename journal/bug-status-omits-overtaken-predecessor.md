@@ -16,4 +16,4 @@ It was a known issue, left by `bug-overtaken-data-not-copied.md`. An operator wh
 
 **Cost.** `status` sends one more request to each validator, and waits up to another second if an overtaken predecessor has stopped. An outage of the whole network looks like a jump, so replaced validators are then named for longer.
 
-**Limits.** A lag of up to 0.1% of retention plus four slots is normal, and does not count as a jump. From reading the code: address books still drop the announcement of an overtaken predecessor. One that has moved from its scheduled address is then named in `replaced_unreachable`.
+**Limits.** A lag of up to 0.1% of retention plus four slots is normal, and does not count as a jump. [Announced addresses](bug-jump-loses-announced-address.md) were fixed later.

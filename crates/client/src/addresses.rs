@@ -101,6 +101,16 @@ impl Client {
         PeerDetails { addr: address.map_or(peer.addr, Into::into), ..peer }
     }
 
+    /// Adds the announcements of [`ANSWER_COUNT`] current validators to the address book.
+    pub(crate) async fn fetch_announcements(&self) {
+        let epoch = self.schedule.get_latest_epoch(self.get_current_epoch_index());
+        let peers = epoch.roster().validators.iter().map(Validator::to_peer).collect();
+        let exchange = |peer| async move {
+            self.address_book.exchange_with(&peer, None, true).await.then_some(())
+        };
+        self.recovery.ask_sample(peers, ANSWER_COUNT, exchange).await;
+    }
+
     /// Dials `validator` for a caller that asks it only once. A dial that reaches another key fails
     /// before the [`AddressFetcher`] starts, so this fetches the announcements itself, once for all
     /// callers that share `announcements`. The caller's request reports a failure.
@@ -110,16 +120,8 @@ impl Client {
         if matches!(timeout(REQUEST_TIMEOUT, self.endpoint.connect(&peer)).await, Ok(Ok(()))) {
             return;
         }
-        let fetch_announcements = async || {
-            let epoch = self.schedule.get_latest_epoch(self.get_current_epoch_index());
-            let peers = epoch.roster().validators.iter().map(Validator::to_peer).collect();
-            let exchange = |peer| async move {
-                self.address_book.exchange_with(&peer, None, true).await.then_some(())
-            };
-            self.recovery.ask_sample(peers, ANSWER_COUNT, exchange).await;
-        };
         if start_instant.elapsed() <= MIN_FETCH_INTERVAL {
-            announcements.get_or_init(fetch_announcements).await;
+            announcements.get_or_init(|| self.fetch_announcements()).await;
         }
         self.address_book.resolve_names();
         let _ = timeout(REQUEST_TIMEOUT, self.address_book.wait_for_lookups()).await;

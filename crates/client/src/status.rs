@@ -231,7 +231,18 @@ impl Client {
         // A jump of the network's time may have overtaken whole tenures.
         if let Some(first_slot) = stored_anchor.filter(|&anchor| anchor < oldest_anchor) {
             self.fetch_epochs_since(first_slot).await?;
-            replaced_validators.extend(fetch_replaced(first_slot..oldest_anchor).await);
+            self.address_book.set_stored_anchor(first_slot);
+            // `AddressFetcher` reacts only to dials of tenures that are retained by their slots.
+            let update_addresses = Box::pin(async {
+                self.fetch_announcements().await;
+                self.address_book.resolve_names();
+                std::future::pending().await
+            });
+            replaced_validators.extend(tokio::select! {
+                biased;
+                overtaken = fetch_replaced(first_slot..oldest_anchor) => overtaken,
+                never = update_addresses => never,
+            });
             replaced_validators.sort_by_key(|replaced| replaced.index);
         }
         Ok(NetworkStatus {

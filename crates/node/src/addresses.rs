@@ -41,8 +41,14 @@ pub struct Addresses {
 
 impl Addresses {
     pub async fn run(self: Arc<Self>) {
+        self.update_stored_anchor();
         self.book.add_announcements(self.load_announcements().await).await;
         join(self.follow_announcements(), self.follow_bootstrap_peers()).await;
+    }
+
+    /// A predecessor's announcement is kept until its shards are deletable.
+    fn update_stored_anchor(&self) {
+        self.book.set_stored_anchor(self.peers.chain.get_deletable_anchor_end());
     }
 
     async fn follow_announcements(&self) {
@@ -56,6 +62,7 @@ impl Addresses {
                 self.push_announcement(announcement).await;
             }
             sleep(POLL_INTERVAL).await;
+            self.update_stored_anchor();
             // A network without announcements sends nothing. A peer that has none gets one here,
             // and then polls too.
             let offer = self.book.list_announcements().choose(&mut rng).cloned();

@@ -4,8 +4,8 @@ use std::{collections::BTreeMap, net::SocketAddr, sync::Arc, time::Duration};
 
 use coreguard_network::{Endpoint, TrafficClass};
 use coreguard_protocol::{
-    AddressAnnouncement, ChainView, Hash, HostPort, PeerDetails, PeerId, Public, Schedule,
-    codec::Encode, list_tenures, verify_signatures,
+    AddressAnnouncement, ChainView, Hash, HostPort, PeerDetails, PeerId, Public, Schedule, Slot,
+    codec::Encode, list_tenures_since, verify_signatures,
 };
 use coreguard_request::{call, methods::ExchangeAddresses};
 use coreguard_runtime::{Clock, Pool, run_blocking};
@@ -29,6 +29,8 @@ pub struct AddressBook {
     clock: Arc<dyn Clock>,
     resolver: Resolver,
     lookup_tasks: Mutex<JoinSet<()>>,
+    /// See [`Self::set_stored_anchor`].
+    stored_anchor: Mutex<Slot>,
 }
 
 /// The part that lookup tasks use.
@@ -99,7 +101,8 @@ impl AddressBook {
             lookup_ended: Notify::new(),
         });
         let resolver = create_system_resolver();
-        Self { shared, schedule, clock, resolver, lookup_tasks: Mutex::default() }
+        let stored_anchor = Mutex::new(Slot::MAX);
+        Self { shared, schedule, clock, resolver, lookup_tasks: Mutex::default(), stored_anchor }
     }
 
     /// Replaces the operating system's resolver.
@@ -112,6 +115,12 @@ impl AddressBook {
         let mut state = self.shared.state.lock();
         state.pinned.insert(peer.id.0, peer.addr.into());
         state.apply_override(&self.shared.endpoint, peer.id.0);
+    }
+
+    /// Sets the oldest anchor slot that validators may still store. Keys that have held an index since
+    /// `anchor_slot` count as scheduled, even if a jump of the network's time has overtaken their tenure.
+    pub fn set_stored_anchor(&self, anchor_slot: Slot) {
+        *self.stored_anchor.lock() = anchor_slot;
     }
 
     /// Returns the announcement of `key`.
@@ -261,8 +270,10 @@ impl AddressBook {
         let rosters = (current.saturating_sub(1)..=current.saturating_add(1))
             .map(|index| self.schedule.get_latest_epoch(index).roster().clone())
             .chain([self.schedule.get_last_record().roster]);
+        let first_slot =
+            parameters.get_oldest_retained_anchor(slot).min(*self.stored_anchor.lock());
         let tenures = (0..parameters.validator_count)
-            .flat_map(|index| list_tenures(&*self.schedule, index, slot));
+            .flat_map(|index| list_tenures_since(&*self.schedule, index, first_slot, slot));
         (tenures.map(|tenure| tenure.holder))
             .chain(rosters.flat_map(|roster| roster.validators.to_vec()))
             .map(|validator| (validator.ed25519, validator.address.into()))

@@ -95,6 +95,35 @@ fn status_reaches_a_replaced_validator_at_its_announced_address() {
     });
 }
 
+#[test]
+fn status_reaches_a_moved_predecessor_whose_tenure_a_jump_has_overtaken() {
+    let mut config = ClusterConfig { epoch_count: 2, ..ClusterConfig::new(1, 6) };
+    config.parameters.retention_slots = 150;
+    run_with(config, async |cluster| {
+        let successor = cluster.replace_validator(0, 10_000);
+        cluster.publish_schedule().await;
+        cluster.restart([successor]).await;
+        certify_small(cluster, 0).await;
+        move_host(cluster, 0, get_address(NEW_HOST).to_string()).await;
+        cluster.wait_slots(30).await;
+        cluster.set_clocks_ahead(2_400);
+        // In the second case, the validators load the announcement from their disks.
+        for restarted_hosts in [vec![], vec![1, 2, 3, 4, 5, successor]] {
+            cluster.restart(restarted_hosts).await;
+            cluster.wait_slots(30).await;
+            let status = cluster.create_client().fetch_network_status().await.unwrap();
+            assert!(status.replaced_validators[0].may_stop, "{:?}", status.replaced_validators);
+        }
+
+        // The announcement is removed after retention has ended by the running time.
+        cluster.wait_slots(150).await;
+        let request = codec::encode(&(None::<AddressAnnouncement>, Some(Hash::default())));
+        let client = cluster.create_client();
+        let reply = exchange(client.endpoint(), 1, kind::EXCHANGE_ADDRESSES, &[&request]).await;
+        assert_eq!(codec::decode::<Vec<AddressAnnouncement>>(&reply.unwrap()[0]).unwrap(), []);
+    });
+}
+
 fn get_moved_peer(host: HostIndex) -> PeerDetails {
     PeerDetails { addr: get_address(NEW_HOST + host).into(), ..get_peer(host) }
 }
