@@ -545,7 +545,6 @@ async def test_report_that_expires_long_after_its_last_denial_is_an_error(devnet
     end_slot = devnet.network.parameters.get_retention_end_slot(0)
     with (
         patch("coreguard.follower.fetch_confirmed_slot", return_value=end_slot),
-        patch("coreguard.follower.fetch_first_stored_slot", return_value=1),
         pytest.raises(ExpiredCursorError, match="slot 0"),
     ):
         await read_hashes(follower, 1)

@@ -170,22 +170,12 @@ impl Client {
         anchor_slots: Range<Slot>,
     ) -> Result<(Vec<Range<Slot>>, Slot), Error> {
         let first_retained = self.find_first_retained_anchor(anchor_slots.start).await?;
-        let expired_slots = anchor_slots.start..first_retained.min(anchor_slots.end);
-        let slot = self.recovery.get_retention_slot();
-        Ok((self.find_overtaken_ranges(expired_slots, slot).await?, first_retained))
-    }
-
-    /// Returns the parts of `anchor_slots`, which have expired by `slot`, that may have stored packages.
-    pub(crate) async fn find_overtaken_ranges(
-        &self,
-        anchor_slots: Range<Slot>,
-        slot: Slot,
-    ) -> Result<Vec<Range<Slot>>, Error> {
-        let (end_slot, mut ranges) = (anchor_slots.end, Vec::new());
-        if anchor_slots.is_empty() {
-            return Ok(ranges);
+        let (end_slot, mut ranges) = (first_retained.min(anchor_slots.end), Vec::new());
+        if anchor_slots.start >= end_slot {
+            return Ok((ranges, first_retained));
         }
-        let epoch = self.fetch_confirmed_epoch().await?;
+        let (epoch, slot) =
+            (self.fetch_confirmed_epoch().await?, self.recovery.get_retention_slot());
         let mut first_slot =
             Box::pin(self.poll_stored_anchor(&epoch, slot)).await?.max(anchor_slots.start);
         let mut max_len = self.parameters().get_expiry_slot(0);
@@ -199,7 +189,7 @@ impl Client {
             (first_slot, max_len) = (range.end, max_len.saturating_mul(2));
             ranges.extend((!range.is_empty()).then_some(range));
         }
-        Ok(ranges)
+        Ok((ranges, first_retained))
     }
 
     /// Returns the first of `anchor_slots` in which any of two thirds lists a report, or else their end.

@@ -9,12 +9,12 @@ from dataclasses import replace
 from itertools import groupby
 from typing import Self
 
-from .clock import fetch_confirmed_slot, fetch_first_stored_slot, sync_clock
+from .clock import fetch_confirmed_slot, sync_clock
 from .cursor import Cursor
 from .deferral import DeferredImporters
 from .disputes import ReturnedPackages
 from .errors import ExpiredCursorError, UnavailableError
-from .listing import Listing, count_holders, find_overtaken_ranges
+from .listing import Listing, count_holders
 from .lookup import fetch_guarantee
 from .order import sort_by_imports
 from .peers import Peers
@@ -69,8 +69,6 @@ class Follower:
         self._next_revisited_slot = 0
         # How far the local clock was ahead of the validators' in the last complete pass.
         self._clock_lead_slots = 0
-        # How many expired anchor slots the validators still store. It is 0 without a clock jump.
-        self._overtaken_slot_count = 0
         self._guarantees = self._run_passes()
 
     @property
@@ -130,16 +128,6 @@ class Follower:
             current_slot = (
                 parameters.get_current_slot() if confirmed_slot is None else confirmed_slot
             )
-            if self._has_overtaken_slots(parameters.get_first_retained_slot(current_slot)):
-                # Their packages come first, and only a quorum can confirm those.
-                if confirmed_slot is None:
-                    return
-                async for guarantee in self._list_overtaken_slots(confirmed_slot):
-                    yield guarantee
-                first_sealed_slot = skip_expiring_slots(parameters, range(0), confirmed_slot).start
-                network_slot = parameters.get_current_slot() - self._clock_lead_slots
-                if parameters.get_retention_end_slot(first_sealed_slot) <= network_slot:
-                    continue
             cursor, end_slot = self._cursor, parameters.get_anchor_end_slot()
             start = max(
                 cursor.boundary.anchor_slot, parameters.get_first_retained_slot(current_slot)
@@ -166,43 +154,18 @@ class Follower:
                 self._first_required_slot = max(self._first_required_slot, self._first_waiting_slot)
             has_closed_scope &= self._cursor.boundary.anchor_slot >= scope.stop
 
-    def _has_overtaken_slots(self, end_slot: int) -> bool:
-        """Whether a listing from `end_slot` on would skip slots that a clock jump has overtaken."""
-        return self._overtaken_slot_count > 0 and self._cursor.boundary.anchor_slot < end_slot
-
-    async def _list_overtaken_slots(self, confirmed_slot: int) -> AsyncIterator[Guarantee]:
-        """Merges synced listings, because the seal of an expired slot excludes nothing."""
-        async for guarantee in self._resolve_undecided(confirmed_slot):
-            yield guarantee
-        end_slot = self._parameters.get_first_retained_slot(confirmed_slot)
-        slots = range(self._cursor.boundary.anchor_slot, end_slot)
-        async for part in find_overtaken_ranges(self._peers, slots, confirmed_slot):
-            await self._skip_empty_slots(part.start)
-            closed = ClosedSlots(part.stop, frozenset())
-            async for each in self._list_slots(part, closed, is_complete=True, is_sealed=False):
-                yield each
-        await self._skip_empty_slots(end_slot)
-
-    async def _skip_empty_slots(self, end_slot: int) -> None:
-        """Moves the boundary to `end_slot`, unless deletion may have emptied a required slot."""
-        await self._apply_retention()
-        self._cursor = self._cursor.advance_boundary(end_slot)
-
     async def _list_slots(
-        self, slots: range, closed: ClosedSlots, *, is_complete: bool, is_sealed: bool = True
+        self, slots: range, closed: ClosedSlots, *, is_complete: bool
     ) -> AsyncIterator[Guarantee]:
         cursor, closed_end_slot = self._cursor, closed.end_slot
         listing = Listing(self._peers, cursor.cores, cursor.is_new, is_complete=is_complete)
         sealed_positions = sorted(closed.positions, reverse=True)
         deferred = DeferredImporters(self._peers, self._clock_lead_slots)
-        sealed_end_slot = closed_end_slot if is_sealed else 0
-        async for guarantees, end_slot in listing.fetch_batches(slots, sealed_end_slot):
+        async for guarantees, end_slot in listing.fetch_batches(slots, closed_end_slot):
             # The caller may have paused since the previous batch for longer than retention.
             expired_slot = self._find_expired_slot(self._parameters.get_current_slot())
             if expired_slot is not None or (self._is_starting and self._cursor.has_advanced):
                 await self._apply_retention()
-                if self._has_overtaken_slots(slots.start):
-                    return
             self._is_starting &= not guarantees and end_slot <= self._first_required_slot
             # A report that the listing lacks may still be certified, unless a quorum excludes it.
             while sealed_positions and sealed_positions[-1].anchor_slot < end_slot:
@@ -221,22 +184,21 @@ class Follower:
         """Drops what has expired by a quorum's floors, and returns the slot of those floors."""
         confirmed_slot = await fetch_confirmed_slot(self._peers, needs_quorum=True)
         self._clock_lead_slots = self._parameters.get_current_slot() - confirmed_slot
-        first_slot = first_retained_slot = self._parameters.get_first_retained_slot(confirmed_slot)
-        if min([self._cursor.boundary, *self._cursor.undecided]).anchor_slot < first_slot:
-            first_slot = await fetch_first_stored_slot(self._peers, confirmed_slot)
-        self._overtaken_slot_count = first_retained_slot - first_slot
-        deletion_slot = confirmed_slot - self._overtaken_slot_count
-        first_required_slot = skip_expiring_slots(self._parameters, range(0), deletion_slot).start
+        first_required_slot = skip_expiring_slots(self._parameters, range(0), confirmed_slot).start
         if self._is_starting:
             self._first_required_slot = first_required_slot
         if (expired_slot := self._find_expired_slot(confirmed_slot)) is not None:
+            first_slot = self._parameters.get_first_retained_slot(confirmed_slot)
             raise ExpiredCursorError(expired_slot, self._cursor.skip_expired_reports(first_slot))
         if not self._cursor.has_advanced:
             self._first_required_slot = first_required_slot
-            self._cursor = replace(self._cursor.advance_boundary(first_slot), has_advanced=True)
+            cursor = self._cursor.advance_boundary(
+                self._parameters.get_first_retained_slot(confirmed_slot)
+            )
+            self._cursor = replace(cursor, has_advanced=True)
         self._returned.remove_finished_slots(self._cursor)
         for position in self._cursor.undecided:
-            if self._parameters.get_retention_end_slot(position.anchor_slot) <= deletion_slot:
+            if self._parameters.get_retention_end_slot(position.anchor_slot) <= confirmed_slot:
                 self._cursor = self._cursor.mark_done(position)
         return confirmed_slot
 
@@ -253,8 +215,7 @@ class Follower:
         slots = [each for each in slots if each >= self._first_required_slot]
         if (required_slot := self._cursor.get_required_slot()) is not None:
             slots.append(max(required_slot, self._first_required_slot))
-        deletion_slot = slot - self._overtaken_slot_count
-        return min((each for each in slots if get_end_slot(each) <= deletion_slot), default=None)
+        return min((each for each in slots if get_end_slot(each) <= slot), default=None)
 
     async def _drop_excluded(self, confirmed_slot: int) -> None:
         """Drops the undecided reports that a quorum has excluded, one scope per call."""
@@ -306,7 +267,6 @@ class Follower:
         counts = await count_holders(peers, sorted(self._cursor.undecided))
         # Validators deny what has expired meanwhile, so the earlier result stands for that.
         end_slot = confirmed_slot + parameters.get_current_slot() - start_slot
-        end_slot -= self._overtaken_slot_count
         reliable_slot = skip_expiring_slots(parameters, range(0), end_slot).start
         self._uncertified = {
             position: slot

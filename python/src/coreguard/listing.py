@@ -103,7 +103,7 @@ async def _list_confirmed(peers: Peers, core: int, slots: range) -> list[ListedP
                 break
 
     packages: list[ListedPackage] = []
-    async for part in find_overtaken_ranges(peers, slots, current_slot):
+    async for part in _find_overtaken_ranges(peers, slots, current_slot):
         # The seal of an expired slot does not show whether its validator has compared that slot.
         async for guarantees, _ in Listing(peers, [core]).fetch_batches(part, 0):
             packages += await _check_certified(peers, guarantees)
@@ -115,7 +115,7 @@ async def _list_confirmed(peers: Peers, core: int, slots: range) -> list[ListedP
     return sorted(packages, key=lambda each: each.guarantee.report.position)
 
 
-async def find_overtaken_ranges(
+async def _find_overtaken_ranges(
     peers: Peers, slots: range, current_slot: int
 ) -> AsyncGenerator[range, None]:
     """Yields the parts of `slots` with packages that a jump of the network's time has overtaken."""

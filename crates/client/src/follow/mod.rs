@@ -9,7 +9,6 @@ mod cursor;
 mod deferral;
 mod disputes;
 mod order;
-mod overtaken;
 mod repetitions;
 
 use std::{
@@ -72,8 +71,6 @@ pub struct Follower {
     next_revisited_slot: Slot,
     /// How far the client's clock was ahead of the validators' in the last complete poll.
     clock_lead_slots: Slot,
-    /// How many expired anchor slots the validators still store. It is 0 without a clock jump.
-    overtaken_slot_count: Slot,
     /// Listed guarantees that no quorum has confirmed yet.
     candidates: BTreeMap<ListPosition, VerifiedGuarantee>,
     /// Unfinished positions that had no guarantee, or no shards on two thirds of the validators, when
@@ -113,7 +110,6 @@ impl Client {
             scanned_end: 0,
             next_revisited_slot: 0,
             clock_lead_slots: 0,
-            overtaken_slot_count: 0,
             uncertified: BTreeMap::new(),
             has_unlisted_slots: false,
             last_importer_slot: None,
@@ -230,7 +226,7 @@ impl Follower {
     /// Fails if a package that the cursor has not passed may have expired by `slot`.
     fn check_expiry(&self, slot: Slot) -> Result<(), Error> {
         let parameters = self.client.parameters();
-        let oldest_retained = parameters.get_oldest_retained_anchor(self.get_deletion_slot(slot));
+        let oldest_retained = parameters.get_oldest_retained_anchor(slot);
         let max_age_slots = MAX_DENIAL_AGE_SLOTS
             + MAX_POLL_DURATION.div_duration_f64(parameters.slot_duration()) as Slot;
         let unconfirmed = self.cursor.undecided.iter().find(|position| {
@@ -259,12 +255,7 @@ impl Follower {
         if self.check_expiry(slot).is_err() {
             let epoch = client.fetch_latest_epoch().await?;
             proven_slot = client.limit_to_floors_of(&epoch, slot).await?;
-            self.count_overtaken_slots(&epoch, proven_slot).boxed().await?;
             self.check_expiry(proven_slot)?;
-        }
-        if self.has_overtaken_slots(proven_slot) {
-            // Their packages come first, and only a quorum can confirm those.
-            return Ok(());
         }
         let first_slot =
             self.listed_end.max(client.parameters().get_oldest_retained_anchor(proven_slot));
@@ -392,11 +383,7 @@ impl Follower {
         let oldest_open =
             self.cursor.undecided.first().map_or(first_slot, |first| first.anchor_slot);
         if first_slot.min(oldest_open) < get_expired_end(parameters, slot) {
-            let epoch = client.fetch_confirmed_epoch().await?;
-            slot = client.limit_to_floors_of(&epoch, slot).await?;
-            self.count_overtaken_slots(&epoch, slot).boxed().await?;
-        } else {
-            self.overtaken_slot_count = 0;
+            slot = client.limit_to_floors(slot).await?;
         }
         let oldest_retained = parameters.get_oldest_retained_anchor(slot);
         self.clock_lead_slots = local_slot.saturating_sub(slot);
@@ -412,19 +399,13 @@ impl Follower {
             return Ok(());
         }
 
-        let mut unlisted_slot = None;
-        if self.has_overtaken_slots(slot) {
-            unlisted_slot = self.list_overtaken_slots(slot).boxed().await?;
-        }
-        let deletion_slot = self.get_deletion_slot(slot);
-        let oldest_stored = parameters.get_oldest_retained_anchor(deletion_slot);
         let expired_end = get_expired_end(parameters, slot);
         let (mut closed_end, mut attested, mut doubtful) =
-            (unlisted_slot.unwrap_or(start), BTreeSet::new(), BTreeSet::new());
-        let mut is_truncated = unlisted_slot.is_some();
+            (start, BTreeSet::new(), BTreeSet::new());
+        let mut is_truncated = false;
         for anchor_slot in tally.anchor_slots() {
-            is_truncated |= attested.len() >= MAX_GUARANTEES_PER_POLL && anchor_slot >= expired_end;
-            if is_truncated {
+            if attested.len() >= MAX_GUARANTEES_PER_POLL && anchor_slot >= expired_end {
+                is_truncated = true;
                 break;
             }
             let votes = tally.count_votes(anchor_slot);
@@ -442,15 +423,13 @@ impl Follower {
         }
         self.add_candidates(client.copy_sealed(&tally, attested.clone()).await?);
         self.drop_excluded(slot).await?;
-        let mut uncertified = self.restore_undecided(oldest_stored).await;
-        let checked_end = unlisted_slot.unwrap_or(Slot::MAX);
-        uncertified.extend(self.check_candidates(PollMode::Complete, checked_end).await?);
+        let mut uncertified = self.restore_undecided(oldest_retained).await;
+        uncertified.extend(self.check_candidates(PollMode::Complete, Slot::MAX).await?);
         // Validators deny what has expired during this poll, so the earlier results stand for that.
-        let end_slot =
-            deletion_slot.saturating_add(client.get_current_slot().saturating_sub(local_slot));
+        let end_slot = slot.saturating_add(client.get_current_slot().saturating_sub(local_slot));
         let reliable_start = ListPosition::from_slot(get_expired_end(parameters, end_slot));
         self.uncertified.retain(|position, _| {
-            *position < reliable_start && position.anchor_slot >= oldest_stored
+            *position < reliable_start && position.anchor_slot >= oldest_retained
         });
         self.uncertified
             .extend(uncertified.range(reliable_start..).map(|&position| (position, slot)));
@@ -461,8 +440,7 @@ impl Follower {
         closed_end =
             closed_end.min(doubtful.iter().nth(room).map_or(Slot::MAX, |next| next.anchor_slot));
         // A new cursor has no claim to the packages that expire while it starts.
-        let required_start =
-            if self.cursor.has_advanced { 0 } else { get_expired_end(parameters, deletion_slot) };
+        let required_start = if self.cursor.has_advanced { 0 } else { expired_end };
         let undecided = Vec::from_iter(
             (attested.iter().chain(&doubtful).chain(self.candidates.keys()).copied())
                 .filter(|position| (required_start..closed_end).contains(&position.anchor_slot))
@@ -472,7 +450,7 @@ impl Follower {
         );
         self.warn_of_waiting_packages();
         self.cursor.undecided.extend(undecided);
-        self.cursor.advance_to(ListPosition::from_slot(start.min(oldest_stored)));
+        self.cursor.advance_to(ListPosition::from_slot(start));
         self.cursor.has_advanced = true;
         (self.listed_end, self.settled_end) = (closed_end, parameters.get_settled_anchor_end(slot));
         self.has_unlisted_slots = tally.anchor_slots().end < self.settled_end;
