@@ -11,6 +11,6 @@ The build was b486b5e. The find is `importers/guaranteed_parent_called_unknown`.
 
 ## Leads
 
-- A validator that starts before the network is a retention period old does not log "the repair of expired roots has ended", for which the README tells operators to wait. That held for six successors in two runs.
+- A validator that starts before the network is a retention period old does not log "the repair of expired roots has ended", for which the README tells operators to wait. That held for six successors in two runs. It is fixed: see `bug-root-repair-skipped-in-first-retention-period.md`.
 - The root repair's delay doubles, so it can resume late after a long outage.
 - A root repair after a restore from a backup, signals during `audit_until_settled`, and deferral across a rotation were not tried.

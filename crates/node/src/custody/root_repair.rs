@@ -96,7 +96,11 @@ impl Catalog {
 impl Synchronizer {
     pub(super) async fn repair_expired_roots(self: Arc<Self>) {
         let has_gap = || !self.is_history_synced() && self.has_unclosed_expired_slots();
-        if !self.custody.progress.is_root_repair_pending {
+        // In the first retention period, an empty disk has no unclosed expired slot, but a parent can
+        // still expire before its shard is repaired. A start in slot 0 has missed no package.
+        let has_missed_all_slots =
+            self.custody.seals.get_closure().closed_end == 0 && self.chain.get_current_slot() > 0;
+        if !self.custody.progress.is_root_repair_pending && !has_missed_all_slots {
             self.wait_until(has_gap).await;
         }
         loop {
@@ -117,7 +121,7 @@ impl Synchronizer {
         self.custody.progress.get_first_synced_anchor(self.chain.get_current_slot()) == 0
     }
 
-    /// Holds for an empty disk, and after an absence of a whole retention period.
+    /// Holds for an empty disk once a slot has expired, and after an absence of a retention period.
     fn has_unclosed_expired_slots(&self) -> bool {
         self.custody.seals.get_closure().closed_end < self.get_oldest_anchor()
     }

@@ -486,6 +486,40 @@ fn check_audit_after_replacements(successor_start_epochs: [u32; 3]) {
 }
 
 #[test]
+fn successor_logs_the_end_of_its_root_repair_in_the_first_retention_period() {
+    let log_file = tempfile::NamedTempFile::new().unwrap();
+    let count_lines = || {
+        let log = std::fs::read_to_string(log_file.path()).unwrap();
+        log.matches("the repair of expired roots has ended").count()
+    };
+    // With a single dispatcher, `tracing` disables a callsite that another test's thread reaches first.
+    let _second_dispatcher = tracing::Dispatch::new(tracing::subscriber::NoSubscriber::new());
+    let subscriber = tracing_subscriber::fmt().with_writer(log_file.reopen().unwrap()).finish();
+    let _guard = tracing::subscriber::set_default(subscriber);
+
+    let mut config = ClusterConfig { epoch_count: 4, ..ClusterConfig::new(1, 6) };
+    config.parameters.epoch_slots = 12;
+    config.parameters.retention_slots = 100;
+    run_with(config, async |cluster| {
+        certify_small(cluster, 0).await;
+        let successor = cluster.replace_validator(0, 10);
+        cluster.publish_schedule().await;
+        cluster.wait_for_slot(cluster.parameters().get_epoch_start(3)).await;
+        let expected_count = count_lines() + 1;
+        cluster.restart([successor]).await;
+        cluster.wait_slots(30).await;
+        assert_eq!(cluster.parameters().get_oldest_retained_anchor(cluster.get_slot()), 0);
+        assert_eq!(count_lines(), expected_count);
+
+        // A restart on the same disk repeats no repair.
+        cluster.kill([successor]);
+        cluster.restart([successor]).await;
+        cluster.wait_slots(15).await;
+        assert_eq!(count_lines(), expected_count);
+    });
+}
+
+#[test]
 fn root_repair_continues_after_a_restart_and_an_outage() {
     run_after_parent_deletion(ClusterConfig::new(1, 6), async |cluster, guarantee, _| {
         cluster.stall_replies(5, &[kind::FIND_EXPIRED_ROOTS]);
