@@ -21,4 +21,5 @@ No other threshold helps. To three holders of six, an even split looks the same 
 **Still open.** If more than a third list a report of the dropped record, listings and followers fail on its slot until it expires.
 
 - `reports_of_a_manually_dropped_record_fail_no_read` is the expected failure for an even split, and `certified_reports_of_a_dropped_record_fail_no_read` for a record that five of six held.
+- `withdrawals/repair_with_one_down_stops_listing`, from an independent tester of that attempt, showed that it also failed with one validator of the kept side down.
 - A liar that lists the report counts towards that third, also after an automatic repair. No test covers that.
