@@ -136,3 +136,14 @@ A tester who wrote none of these changes read them without running them.
 | `test_report_that_expires_long_after_its_last_denial_is_an_error` | It also mocks the first stored slot as 1. | As strict. That is the first retained slot of the mocked floors, so only the undecided report expires, and the assertion is the same. It does not cover the poll of running times. |
 | `test_faulty_listers_hide_no_package` | The client ignores the order of earlier replies. | As strict. All faults and assertions remain, including that the mocks get at least three listing requests. |
 | `validator_that_answers_only_the_sender_fails_the_ticket` | The validator is cut off from three proxies instead of two, with a ticket whose third proxy is not the sender. | As strict. A third proxy now serves missing validators, so the case needs that cut. The holders and the outcome are asserted as before. |
+
+## No withdrawal for an invalid guarantee
+
+A tester who wrote none of the changes of 44ca964 read them without running them.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `reports_of_a_manually_dropped_record_fail_no_read` | It became an expected failure, and keeps only the split of three of six. | Weaker, and an honest expected failure: the README lists it, and a failed set-up or a wrong listing still fails it. It accepts any listing error and stops there, so it no longer checks the follower, the denial or the invariants. The splits of four and five of nine are gone, and should return with a fix. |
+| `certified_reports_of_a_dropped_record_fail_no_read` | A new expected failure | Honest about the listing, and in the README. Its later assertions require that the certified package is omitted and `NotFound`, although `certified_report_of_a_dropped_record_is_not_denied` forbids a denial. A fix must change them. |
+| `reports_of_an_automatically_dropped_record_fail_no_read`, `certified_report_of_a_dropped_record_is_not_denied` | Their wait moved to `enable_repair_after_delay`. | As strict. The steps and assertions are the same. |
+| `certified_report_of_a_dropped_record_is_not_denied_with_a_third_lying` | New | Stricter. It accepts any result but `NotFound`, and does not assert that the shards remain. |
