@@ -8,4 +8,4 @@ An independent tester of the fixes for repairs found it with `withdrawals/certif
 
 **Test.** `certified_report_of_a_dropped_record_is_not_denied_with_a_third_lying`.
 
-**Still open.** The script also requires reads by hash to succeed, which `bug-package-of-both-sides-is-unreadable.md` prevents. It stays an expected failure.
+**Still open.** The script also requires reads by hash to succeed, which `bug-package-of-both-sides-is-unreadable.md` prevents. It stays an expected failure. In four runs without the rule, reads by hash and listings failed, and none denied or omitted a package.

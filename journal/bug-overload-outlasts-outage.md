@@ -26,7 +26,7 @@ Each row is one run on one host with 32 cores. The hypervisor took up to 30% of 
 
 ## What remains
 
-The scenario still fails by one package: 27 of the 28 heavy ones of slots 44 to 50 were inside their slot. Every other bound held.
+The scenario still fails by one package: 27 of the 28 heavy ones of slots 44 to 50 were inside their slot. Every other bound held. One run of c07432c on an idle host had the same outcome.
 
 - In the second run, the return saturated the host for six slots, with two million datagrams per slot against 0.2 million. They are far more than its 230,000 dials and its streams need. The guess is that pings and probes for lost packets rely on round trips that were measured without load.
 - In the third, up to 2,200 threads then waited for the shared disk, and the CPUs had no idle time until the run ended.

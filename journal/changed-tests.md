@@ -133,7 +133,7 @@ A tester who wrote none of these changes read them without running them.
 
 | Test | Change | Verdict |
 |---|---|---|
-| `test_report_that_expires_long_after_its_last_denial_is_an_error` | It also mocks the first stored slot as 1. | As strict. That is the first retained slot of the mocked floors, so only the undecided report expires, and the assertion is the same. It does not cover the poll of running times. |
+| `test_report_that_expires_long_after_its_last_denial_is_an_error` | It also mocked the first stored slot as 1, until the followers' change was reverted. | As strict. That is the first retained slot of the mocked floors, so only the undecided report expires, and the assertion is the same. It does not cover the poll of running times. |
 | `test_faulty_listers_hide_no_package` | The client ignores the order of earlier replies. | As strict. All faults and assertions remain, including that the mocks get at least three listing requests. |
 | `validator_that_answers_only_the_sender_fails_the_ticket` | The validator is cut off from three proxies instead of two, with a ticket whose third proxy is not the sender. | As strict. A third proxy now serves missing validators, so the case needs that cut. The holders and the outcome are asserted as before. |
 

@@ -2,7 +2,7 @@
 
 ## Without faults
 
-5c6e8ca and 7414cc3 ran alternately, three times each, on one otherwise idle host with 32 AMD EPYC cores and 126 GiB. The command was `coreguard-testbed run scenarios/NAME.toml`, in a release build. Later fixes are not measured.
+5c6e8ca and 7414cc3 ran alternately, three times each, on one otherwise idle host with 32 AMD EPYC cores and 126 GiB. The command was `coreguard-testbed run scenarios/NAME.toml`, in a release build.
 
 | Scenario | Figure | 5c6e8ca | 7414cc3 |
 |---|---|---|---|
@@ -16,6 +16,20 @@
 | | Written, GB | 31.9 each | 34.2 each |
 
 Every invariant held, and every package was inside its slot. Both commits missed the 570 ms bound of `full-size` in every run. Only two differences exceed the spread: at full count, validators write 7% more and use 3% more memory.
+
+The same measurement of 9b7e9ea, which has most of the later fixes, ran on a host with more contention.
+
+| Scenario | Figure | 5c6e8ca | 9b7e9ea |
+|---|---|---|---|
+| `full-size` | p99 minus refine, ms | 638, 724, 697 | 781, 1,009, 839 |
+| | CPU-seconds per slot | 32.7, 31.5, 30.7 | 31.5, 31.6, 31.6 |
+| | Peak mean memory, MB | 591, 607, 597 | 609, 608, 610 |
+| `full-count` | p99 minus refine, ms | 1,791, 2,904, 616 | 640, 561, 735 |
+| | CPU-seconds per slot | 93.3, 97.2, 87.6 | 90.8, 87.1, 98.1 |
+| | Peak mean memory, MB | 63.8, 63.8, 63.6 | 67.1, 67.0, 67.2 |
+| Both | Wait for the hypervisor, s | 341, 653, 80 | 114, 40, 84 |
+
+Again every invariant held, and every package was inside its slot. The median p99 of `full-size` is 20% higher, and every run exceeds all of 5c6e8ca's. Which fix causes that is not known. At full count, validators use 5% more memory. The two slow runs of 5c6e8ca had the longest waits, and show no gain.
 
 ## After an outage
 
