@@ -46,3 +46,21 @@ In the last two, after a long history of replacements, a successor returns from 
 One later run of four failed "resumed work gets a final answer", although `submit` had answered `ReportMismatch` at its first attempt. The check looked for the false receipt beside `--receipt`, but it is saved beside `--journal`, where the check now looks.
 
 Seeds 720000 to 720899 all passed at dbd0fdd.
+
+## Release 0.3.0
+
+Each ran once on the code of 817f829, unless the row names another commit. The black box, the seeds and the scenarios used release builds.
+
+| Check | Result |
+|---|---|
+| `checks/run-all 9401`, with upgrades from all three releases | 56 of 56 pass. |
+| 5,792 seeds from 740000 on | [742912](bug-forged-reports-fail-read-by-root.md) and [744569](bug-outage-shortens-time-offset.md) fail. |
+| 600 seeds from 730000 on at a74291b, and 2,000 from 731000 on at b486b5e | All pass. |
+| The 124 original reproductions of 5c6e8ca | 117 pass, including the intermittent `undecided_without_liar`. Four are known issues, and the linker's lacked its build tool. `lost_keys_block_closing` and `disk_formula_omits_guarantees` fail in their original form. |
+| Their controls, at c3349d9 | All but the linker's pass. |
+| `pytest checks/bugs`, before the two seeds were added | 16 expected failures |
+| The README's `demo`, `devnet`, `submit`, `verify` and `fetch`, from a fresh clone | Pass |
+| The invariants of `backlog`, `bad-disks`, `dead-groups`, `fast-links`, `jitter`, `rotation`, `shared-bottleneck`, `slow-assurers`, `slow-links` and `tickets-starved` | Hold, with four scenarios at a time beside the seeds |
+| `overload`, in the same way | Invariant 6 fails: 2 of 300 eligible packages got no receipt, at a load average of about 70. Without those other runs, it passed with all its bounds. |
+
+Of the scenarios with 1,023 validators, only `full-count` and `long-outage` ran after 7d3ee95. The probes that the lottery now sends are not measured at that size.
