@@ -147,3 +147,9 @@ A tester who wrote none of the changes of 44ca964 read them without running them
 | `certified_reports_of_a_dropped_record_fail_no_read` | A new expected failure | Honest about the listing, and in the README. Its later assertions require that the certified package is omitted and `NotFound`, although `certified_report_of_a_dropped_record_is_not_denied` forbids a denial. A fix must change them. |
 | `reports_of_an_automatically_dropped_record_fail_no_read`, `certified_report_of_a_dropped_record_is_not_denied` | Their wait moved to `enable_repair_after_delay`. | As strict. The steps and assertions are the same. |
 | `certified_report_of_a_dropped_record_is_not_denied_with_a_third_lying` | New | Stricter. It accepts any result but `NotFound`, and does not assert that the shards remain. |
+
+## Python's concurrent reads
+
+`test_concurrent_reads_wait_before_they_send_requests` failed in CI with a peak of 6 reads, where it required 8. A bundle read takes three of the eight permits. If the last one is slow, the small reads share the other five, and the peak is six. The client was right. A delay of 8 s in the tenth bundle's check makes the old test fail, and a slow event loop alone does not.
+
+The replacement holds each read until the expected number are active, and requires the exact peak for each of the five methods. The mixed workload remains, with its results and a peak of at most 8. It passes with that delay. It fails with 7 or 9 permits, with one permit for a large read, and without the limit on small reads.

@@ -183,32 +183,52 @@ async def test_shards_are_read_while_a_guarantor_is_still_dialed(
         await client.describe_package(receipt.guarantee)
 
 
-async def test_concurrent_reads_wait_before_they_send_requests(
-    client: Client, receipt: Receipt, published_data: bytes
-) -> None:
-    guarantee, active_count, max_active_count = receipt.guarantee, 0, 0
+async def count_concurrent_reads(reads, min_active_count):
+    """Runs each read ten times, and returns the results and the most reads that ran at once.
+
+    No read proceeds until `min_active_count` are active, whatever the time of each reply.
+    """
+    active_count, max_active_count, is_saturated = 0, 0, asyncio.Event()
 
     async def count_read(read, *arguments, **options):
         nonlocal active_count, max_active_count
         active_count += 1
         max_active_count = max(max_active_count, active_count)
+        if active_count == min_active_count:
+            is_saturated.set()
         try:
+            await is_saturated.wait()
             return await read(*arguments, **options)
         finally:
             active_count -= 1
 
-    reads: list[Callable[[], Awaitable[object]]] = [
-        partial(client.fetch_bundle, guarantee),
-        partial(client.find_guarantee, receipt.report.package_hash),
-        partial(client.collect_receipt, guarantee),
-        partial(client.describe_package, guarantee),
-        partial(client.fetch_file, guarantee),
-    ]
     with patch("coreguard.client.run_with_clock_sync", count_read):
         async with asyncio.timeout(120):
             results = await asyncio.gather(*(read() for read in reads for _ in range(10)))
+    return results, max_active_count
+
+
+async def test_concurrent_reads_wait_before_they_send_requests(
+    client: Client, receipt: Receipt, published_data: bytes
+) -> None:
+    guarantee = receipt.guarantee
+    small_reads: list[Callable[[], Awaitable[object]]] = [
+        partial(client.find_guarantee, receipt.report.package_hash),
+        partial(client.collect_receipt, guarantee),
+        partial(client.describe_package, guarantee),
+    ]
+    for read in small_reads:
+        assert (await count_concurrent_reads([read], 8))[1] == 8
+
+    # Each of these takes three of the eight permits, so the peak of a mix depends on timing.
+    read_bundle = partial(client.fetch_bundle, guarantee)
+    read_file = partial(client.fetch_file, guarantee)
+    for read in (read_bundle, read_file):
+        assert (await count_concurrent_reads([read], 2))[1] == 2
+
+    results, max_count = await count_concurrent_reads([read_bundle, *small_reads, read_file], 2)
     assert results[-10:] == [published_data] * 10
-    assert max_active_count == 8
+    assert max_count <= 8
 
 
 @pytest.mark.parametrize(("segment_count", "expected_attempt_count"), [(3000, 3), (1, 5)])
