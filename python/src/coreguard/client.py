@@ -128,6 +128,8 @@ class Client:
         """
         self.network.parameters.check_core(core)
         deadline = _get_deadline(timeout_secs)
+        # An iterator would leave every package but the first without imports.
+        imports = tuple(imports)
 
         def sign_package(core: int, slot: int) -> Package:
             return build_package(
