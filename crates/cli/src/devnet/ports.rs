@@ -14,7 +14,8 @@ use std::{
 use anyhow::{Context, Result};
 
 /// Below the ports that Linux assigns to clients, so that a stopped validator keeps its port.
-const AUTOMATIC_BASE_PORTS: Range<u16> = 10_000..31_000;
+/// Above 10080, the highest port to which browsers and the Fetch API refuse to connect.
+const AUTOMATIC_BASE_PORTS: Range<u16> = 10_081..31_000;
 const SEARCH_ATTEMPT_COUNT: usize = 100;
 /// One lock per port would exceed the default limit on open files at 1,023 validators.
 const PORTS_PER_LOCK: u16 = 32;

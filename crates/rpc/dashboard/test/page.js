@@ -18,8 +18,6 @@ const args = [
   "--disable-gpu",
   "--disable-quic",
   "--no-proxy-server",
-  // A devnet may pick port 10080, which Chromium does not open by default.
-  "--explicitly-allowed-ports=10080",
   "--host-resolver-rules=MAP *.test 127.0.0.1",
 ];
 export const browser = await chromium.launch({ executablePath, args });
