@@ -1,4 +1,4 @@
-"""One devnet for the whole run, and one package that it has certified."""
+"""One devnet for each module, and one package that it has certified."""
 
 import asyncio
 
@@ -14,9 +14,10 @@ def _disable_random_order(monkeypatch):
     monkeypatch.setattr("random.random", lambda: 0)
 
 
-@pytest.fixture(scope="session")
+@pytest.fixture(scope="module")
 def devnet():
-    # Nine validators give an unbalanced erasure tree. No rotation happens during the run.
+    # Nine validators give an unbalanced erasure tree. Tests assume that no rotation happens and no
+    # signing window ends. That holds for 600 s, which is too short for the whole run.
     with start_devnet(validators=9, slot_ms=1000, rotation_slots=600) as deployment:
         yield deployment
 
@@ -27,16 +28,18 @@ def published_data():
     return generate_data(130 * SEGMENT_SIZE + 77)
 
 
-@pytest.fixture(scope="session")
+@pytest.fixture(scope="module")
 def published_package(devnet, published_data):
     return devnet.build_package(1, published_data)
 
 
-@pytest.fixture(scope="session")
+@pytest.fixture(scope="module")
 def receipt(devnet, published_package):
     async def submit_package():
         async with Client(devnet.network) as client:
-            return await client.submit_package(published_package)
+            receipt = await client.submit_package(published_package)
+        await devnet.wait_for_all_holders(receipt.report)
+        return receipt
 
     return asyncio.run(submit_package())
 

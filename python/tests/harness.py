@@ -17,8 +17,8 @@ from tempfile import TemporaryDirectory
 from aioquic.asyncio.server import serve
 from aioquic.quic.configuration import QuicConfiguration
 
-from coreguard import Cursor, Follower, Network, build_package, load_key
-from coreguard.codec import encode_int
+from coreguard import CoreguardError, Cursor, Follower, Network, Report, build_package, load_key
+from coreguard.codec import encode_blob, encode_int
 from coreguard.crypto import compute_hash
 from coreguard.transport import Connection, build_certificate, get_alpn
 
@@ -169,6 +169,20 @@ class Deployment:
     async def wait_for_slot(self, slot: int) -> None:
         while self.network.parameters.get_current_slot() < slot:
             await asyncio.sleep(0.1)
+
+    async def wait_for_all_holders(self, report: Report) -> None:
+        """Waits until every validator holds its shard (CE 232). A receipt shows only a quorum."""
+
+        async def is_holder(index: int) -> bool:
+            with suppress(CoreguardError):
+                [reply] = await self.send_request(index, 232, [report.position.encode()], 1)
+                return bool(reply == encode_blob(b"\1"))
+            return False
+
+        async with asyncio.timeout(60):
+            for index in range(self.network.parameters.validator_count):
+                while not await is_holder(index):
+                    await asyncio.sleep(0.1)
 
     def submit_with_cli(self, core, data):
         """Returns the CLI's result and the contents of its receipt file."""
