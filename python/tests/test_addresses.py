@@ -11,6 +11,7 @@ from harness import Deployment, generate_data, reserve_port, start_devnet
 from coreguard import Client, InvalidDataError, UnavailableError
 from coreguard.addresses import Announcement, Dialer
 from coreguard.codec import encode_blob, encode_int, encode_option
+from coreguard.failover import wait_for_signable_slot
 from coreguard.transport import SILENCE_TIMEOUT_SECS, get_alternative_name
 
 
@@ -43,7 +44,9 @@ async def test_a_core_stays_usable_after_all_its_guarantors_have_moved() -> None
                 move_validator(devnet, index, host)
             with devnet.start_nodes(indices):
                 # A restarted guarantor signs no package that is anchored before its start.
-                await devnet.wait_for_slot(devnet.network.parameters.get_current_slot() + 5)
+                async with Client(devnet.network) as status_client:
+                    deadline = asyncio.get_running_loop().time() + 60
+                    await wait_for_signable_slot(status_client._peers, 0, deadline)
                 receipt = await connected_client.submit_package(devnet.build_package(0, data))
                 async with Client(devnet.network) as new_client:
                     # A quorum includes at least two of the moved validators.
