@@ -1,7 +1,10 @@
 //! Counts the writes that the disk refuses, whichever part of the store made them, and
 //! applies [`PinnedPaths`] to them.
+//!
+//! A full or read-only disk must serve its records, so a subdirectory that it refuses to create
+//! reads as empty, and is created with its first file.
 
-use std::io;
+use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -85,8 +88,36 @@ struct MonitoredFile {
     id: FileId,
 }
 
+impl Monitored {
+    /// Returns whether `error` means that the disk had no room or no write access for `directory`
+    /// alone. Any other error may hide its content, as that of a dangling symbolic link does.
+    fn is_creation_refused(&self, directory: &Path, error: &io::Error) -> bool {
+        use ErrorKind::{NotFound, QuotaExceeded, ReadOnlyFilesystem, StorageFull};
+        matches!(error.kind(), ReadOnlyFilesystem | StorageFull | QuotaExceeded)
+            && self.inner.get_file_id(directory).is_err_and(|error| error.kind() == NotFound)
+            && directory.parent().is_some_and(|root| self.inner.get_file_id(root).is_ok())
+    }
+
+    /// Durably creates the directory of the file `path`, if the disk has refused it so far.
+    fn create_missing_parent(&self, path: &Path) -> io::Result<()> {
+        let Some(directory) = path.parent().filter(|parent| self.paths.is_missing(parent)) else {
+            return Ok(());
+        };
+        // A data directory that was deleted meanwhile must not be created again.
+        self.paths.check_layout()?;
+        self.inner.create_directory(directory)?;
+        // An earlier attempt may have created `directory` without making it durable.
+        directory.parent().map_or(Ok(()), |root| self.inner.sync_directory(root))?;
+        self.paths.check_layout()?;
+        self.paths.pin_layout(directory)
+    }
+}
+
 impl FileSystem for Monitored {
     fn open(&self, path: &Path, create: bool) -> io::Result<Arc<dyn File>> {
+        if create {
+            self.failures.monitor(|| self.create_missing_parent(path))?;
+        }
         let open = || self.paths.check_layout().and_then(|()| self.inner.open(path, create));
         let inner = if create { self.failures.monitor(open) } else { open() }?;
         let (failures, paths) = (self.failures.clone(), self.paths.clone());
@@ -109,15 +140,23 @@ impl FileSystem for Monitored {
 
     fn list(&self, directory: &Path) -> io::Result<Vec<String>> {
         self.paths.check_layout()?;
-        self.inner.list(directory)
+        if self.paths.is_missing(directory) { Ok(Vec::new()) } else { self.inner.list(directory) }
     }
 
     fn create_directory(&self, directory: &Path) -> io::Result<()> {
-        self.failures.monitor(|| self.inner.create_directory(directory))?;
-        self.paths.pin_layout(directory)
+        match self.failures.monitor(|| self.inner.create_directory(directory)) {
+            Err(error) if self.is_creation_refused(directory, &error) => {
+                self.paths.pin_missing(directory);
+                Ok(())
+            }
+            result => result.and_then(|()| self.paths.pin_layout(directory)),
+        }
     }
 
     fn sync_directory(&self, directory: &Path) -> io::Result<()> {
+        if self.paths.is_missing(directory) {
+            return Ok(());
+        }
         self.failures.monitor(|| self.inner.sync_directory(directory))
     }
 

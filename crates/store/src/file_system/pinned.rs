@@ -15,8 +15,8 @@ use super::{FileId, FileSystem};
 /// The files that the paths of one data directory must keep naming.
 pub struct PinnedPaths {
     file_system: Arc<dyn FileSystem>,
-    /// The lock file and the subdirectories.
-    layout: RwLock<Vec<(PathBuf, FileId)>>,
+    /// The lock file and the subdirectories. `None` is a subdirectory that the disk refused to create.
+    layout: RwLock<BTreeMap<PathBuf, Option<FileId>>>,
     /// The files that the store has opened, and has neither removed nor replaced.
     files: Mutex<BTreeMap<PathBuf, FileId>>,
     displaced_path: OnceLock<PathBuf>,
@@ -30,8 +30,17 @@ impl PinnedPaths {
 
     pub fn pin_layout(&self, path: &Path) -> io::Result<()> {
         let id = self.file_system.get_file_id(path)?;
-        self.layout.write().push((path.to_owned(), id));
+        self.layout.write().entry(path.to_owned()).or_default().get_or_insert(id);
         Ok(())
+    }
+
+    /// The store takes `directory` to be empty, so it must have no entry until [`Self::pin_layout`].
+    pub fn pin_missing(&self, directory: &Path) {
+        self.layout.write().insert(directory.to_owned(), None);
+    }
+
+    pub fn is_missing(&self, directory: &Path) -> bool {
+        self.layout.read().get(directory) == Some(&None)
     }
 
     pub fn pin_file(&self, path: &Path) -> io::Result<FileId> {
@@ -56,7 +65,7 @@ impl PinnedPaths {
 
     pub fn check_layout(&self) -> io::Result<()> {
         for (path, id) in self.layout.read().iter() {
-            if !self.has_id(path, *id)? {
+            if !id.map_or_else(|| self.is_empty(path), |id| self.has_id(path, id))? {
                 self.mark_displaced(path);
             }
         }
@@ -75,6 +84,13 @@ impl PinnedPaths {
         match self.file_system.get_file_id(path) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(false),
             result => Ok(result? == id),
+        }
+    }
+
+    fn is_empty(&self, directory: &Path) -> io::Result<bool> {
+        match self.file_system.list(directory) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(true),
+            result => Ok(result?.is_empty()),
         }
     }
 

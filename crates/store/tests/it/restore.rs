@@ -2,11 +2,13 @@
 
 use std::collections::BTreeSet;
 use std::fs;
+use std::io::{self, ErrorKind};
 use std::path::Path;
 use std::sync::Arc;
 
 use coreguard_store::*;
 use itertools::Itertools;
+use parking_lot::Mutex;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -264,6 +266,127 @@ fn a_read_only_directory_with_an_unfinished_run_serves_its_records() {
     // This fault fails syncs too, so the last batch is in doubt.
     assert_stored(&store, &records[..27]);
     assert!(store.get_stats().is_failing);
+}
+
+/// Creates no file or directory while it has an error. [`MemoryFileSystem`] has no directories.
+struct RefusingFileSystem(Mutex<Option<ErrorKind>>);
+
+impl RefusingFileSystem {
+    fn check_creation(&self, path: &Path) -> io::Result<()> {
+        self.0.lock().filter(|_| !path.exists()).map_or(Ok(()), |kind| Err(kind.into()))
+    }
+}
+
+impl FileSystem for RefusingFileSystem {
+    fn open(&self, path: &Path, create: bool) -> io::Result<Arc<dyn File>> {
+        if create {
+            self.check_creation(path)?;
+        }
+        OsFileSystem.open(path, create)
+    }
+    fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
+        OsFileSystem.rename(from, to)
+    }
+    fn remove(&self, path: &Path) -> io::Result<()> {
+        OsFileSystem.remove(path)
+    }
+    fn list(&self, directory: &Path) -> io::Result<Vec<String>> {
+        OsFileSystem.list(directory)
+    }
+    fn create_directory(&self, directory: &Path) -> io::Result<()> {
+        self.check_creation(directory)?;
+        OsFileSystem.create_directory(directory)
+    }
+    fn sync_directory(&self, directory: &Path) -> io::Result<()> {
+        OsFileSystem.sync_directory(directory)
+    }
+    fn get_file_id(&self, path: &Path) -> io::Result<FileId> {
+        OsFileSystem.get_file_id(path)
+    }
+    fn lock(&self, path: &Path) -> io::Result<FileLock> {
+        OsFileSystem.lock(path)
+    }
+    fn generate_salt(&self) -> u64 {
+        1
+    }
+}
+
+/// Stores `records` and a value in `root/data`, moves `subdirectory` to `root/moved`, and opens the
+/// store on a disk that fails with `kind`.
+fn open_without_subdirectory(
+    root: &Path,
+    subdirectory: &str,
+    kind: ErrorKind,
+    records: &[Record],
+) -> (Arc<RefusingFileSystem>, Result<Store, Error>) {
+    let (disk, directory) = (Arc::new(RefusingFileSystem(Mutex::default())), root.join("data"));
+    let config = || StoreConfig { directory: directory.clone(), ..create_config() };
+    let store = Store::open_tuned(disk.clone(), config(), TUNING).unwrap();
+    append_and_maintain(&store, records);
+    store.files().write_state("value", b"old").unwrap();
+    drop(store);
+    fs::rename(directory.join(subdirectory), root.join("moved")).unwrap();
+    *disk.0.lock() = Some(kind);
+    (disk.clone(), Store::open_tuned(disk, config(), TUNING))
+}
+
+#[test]
+fn a_lost_subdirectory_is_created_once_the_disk_is_writable() {
+    let kinds = [ErrorKind::ReadOnlyFilesystem, ErrorKind::StorageFull];
+    for (name, kind) in ["index", "sections", "logs", "state"].into_iter().cartesian_product(kinds)
+    {
+        let (root, records) = (tempfile::tempdir().unwrap(), create_records(110, 110));
+        let (disk, store) = open_without_subdirectory(root.path(), name, kind, &records[..90]);
+        let (store, lost_count) = (store.unwrap(), if name == "sections" { 90 } else { 0 });
+        assert_stored(&store, &records[lost_count..90]);
+        assert!(store.is_recovered() && store.files().list_logs().unwrap().is_empty());
+        assert!(store.maintain().is_err() && store.get_stats().is_failing);
+        store.append(&records[90..]).unwrap_err();
+
+        *disk.0.lock() = None;
+        append_and_maintain(&store, &records[90..]);
+        store.files().write_state("value", b"new").unwrap();
+        store.files().open_log("items").unwrap().0.append(&[b"item"]).unwrap();
+        assert!(!store.get_stats().is_failing);
+        let directory = root.path().join("data");
+        assert!(fs::read_dir(directory.join(name)).unwrap().count() > 0, "{name}");
+        drop(store);
+
+        let store = open_os_store(&directory);
+        assert_stored(&store, &records[lost_count..]);
+        assert_eq!(store.files().read_state("value").unwrap().unwrap(), "new");
+        assert_eq!(store.files().read_log("items").unwrap(), ["item"]);
+    }
+}
+
+#[test]
+fn a_lost_subdirectory_that_returns_under_a_running_store_is_left_unchanged() {
+    let (root, kind) = (tempfile::tempdir().unwrap(), ErrorKind::ReadOnlyFilesystem);
+    let (disk, store) = open_without_subdirectory(root.path(), "state", kind, &[]);
+    let (store, directory) = (store.unwrap(), root.path().join("data"));
+    *disk.0.lock() = None;
+    fs::rename(root.path().join("moved"), directory.join("state")).unwrap();
+    store.files().append_state("value", b"new").unwrap_err();
+    assert_eq!(store.get_displaced_path(), Some(&*directory.join("state")));
+    drop(store);
+    assert_eq!(open_os_store(&directory).files().read_state("value").unwrap().unwrap(), "old");
+}
+
+#[test]
+fn a_lost_subdirectory_does_not_recreate_a_deleted_data_directory() {
+    let (root, kind) = (tempfile::tempdir().unwrap(), ErrorKind::ReadOnlyFilesystem);
+    let (disk, store) = open_without_subdirectory(root.path(), "state", kind, &[]);
+    *disk.0.lock() = None;
+    fs::remove_dir_all(root.path().join("data")).unwrap();
+    store.unwrap().files().write_state("value", b"new").unwrap_err();
+    assert!(!root.path().join("data").exists());
+}
+
+/// That is the error of a symbolic link to a volume that is not mounted.
+#[test]
+fn a_subdirectory_whose_name_is_taken_fails_the_start() {
+    let (root, kind) = (tempfile::tempdir().unwrap(), ErrorKind::AlreadyExists);
+    assert!(open_without_subdirectory(root.path(), "sections", kind, &[]).1.is_err());
 }
 
 /// The directory ran on a backup, and so reused the number and the salt of the old disk's section.
