@@ -170,17 +170,25 @@ impl Recovery {
         let (settle_time, deadline) = (started_at + UNKNOWN_DELAY, started_at + TIMEOUT);
         // Faulty peers can deny first, so a poll waits for twice the required answers.
         let max_answer_count = 2 * self.count_required_answers();
-        let create_options = |max_answer_count| {
-            let settle_time = Instant::now() + UNKNOWN_DELAY;
-            PollOptions { class, is_random, max_answer_count, settle_time, deadline }
+        let create_options = |max_answer_count| PollOptions {
+            class,
+            is_random,
+            max_answer_count,
+            min_answer_count: 0,
+            settle_time: Instant::now() + UNKNOWN_DELAY,
+            deadline,
         };
+        // At first only its guarantors hold an imported parent, and its shards delay their replies.
+        // The other validators' denials would end every poll before those replies arrive.
+        let is_import = self.inner.local.is_some() && class == TrafficClass::Critical;
+        let min_answer_count = if is_import { 2 * MAX_VALIDATOR_DENIAL_COUNT } else { 0 };
 
         for retry_index in 0.. {
             let is_last = Instant::now() >= settle_time;
-            let options = create_options(match is_last {
-                true => max_answer_count,
-                false => max_answer_count.min(MAX_EARLY_ANSWER_COUNT),
-            });
+            let options = match is_last {
+                true => PollOptions { min_answer_count, ..create_options(max_answer_count) },
+                false => create_options(max_answer_count.min(MAX_EARLY_ANSWER_COUNT)),
+            };
             self.poll_peers(searches, holders.clone(), options).await;
             let now = Instant::now();
             let is_final = is_last || now >= options.settle_time && searches.iter().all(is_settled);

@@ -49,6 +49,8 @@ pub(crate) struct PollOptions {
     /// The poll ends for a key that this many validators, or two thirds, have answered without a
     /// retained guarantee.
     pub max_answer_count: usize,
+    /// Fewer such answers than this end the poll only at `settle_time`, or if all peers have answered.
+    pub min_answer_count: usize,
     /// From this time on, it also ends once `Recovery::is_settled` holds for each key.
     pub settle_time: Instant,
     pub deadline: Instant,
@@ -208,7 +210,8 @@ impl Poll<'_> {
             answer_count: self.required_answer_count,
             max_holder_count: self.recovery.parameters().confirmation_threshold(),
             pending_count: self.sample_size.saturating_sub(self.reply_count),
-            denial_count: self.options.max_answer_count.min(self.count_two_thirds()),
+            denial_count: (self.options.max_answer_count.min(self.count_two_thirds()))
+                .max(self.options.min_answer_count.min(self.peer_count)),
         }
     }
 }

@@ -80,6 +80,39 @@ async fn a_guarantee_that_is_still_being_pushed_is_found() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_parent_that_only_its_slow_guarantors_hold_is_found_for_an_import() {
+    for validator_count in [9, 63] {
+        let mut cluster = Cluster::start(validator_count, &[2]);
+        let exports = cluster.generate_exports(1);
+        let package = cluster.guarantee(0, 100, &exports, &exports);
+        package.guarantors.iter().for_each(|&index| cluster.get_server(index).store(&package));
+        cluster.set_behavior(&package.guarantors, Behavior::Delayed(Duration::from_millis(500)));
+        let other = (0..).find(|index| !package.guarantors.contains(index)).unwrap();
+        let (validator, guarantee) = (cluster.create_validator_recovery(other), &package.guarantee);
+        for key in [
+            GuaranteeKey::SegmentsRoot(guarantee.segments_root()),
+            GuaranteeKey::Package(guarantee.package_hash()),
+        ] {
+            let result = find_reports(&validator, &[key]).await;
+            assert_eq!(result, Ok(vec![vec![guarantee.report_hash()]]), "{validator_count}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn silent_validators_delay_the_refusal_of_an_invented_root_by_less_than_a_second() {
+    let cluster = Cluster::start(9, &[2]);
+    let keys = [GuaranteeKey::SegmentsRoot([7; 32].into())];
+    for (silent_validators, max_ms) in [(&[][..], 1_000), (&[6, 7, 8], 1_900)] {
+        cluster.set_behavior(silent_validators, Behavior::Mute);
+        let (result, elapsed) =
+            measure(find_reports(&cluster.create_validator_recovery(0), &keys)).await;
+        assert_eq!(result, Ok(vec![vec![]]));
+        assert!(elapsed < Duration::from_millis(max_ms), "{elapsed:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn only_synced_honest_peers_make_a_key_unknown() {
     let mut cluster = Cluster::start(12, &[2]);
     cluster.publish(0, 100, 1);
