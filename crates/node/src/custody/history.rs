@@ -102,9 +102,24 @@ impl Synchronizer {
         if self.custody.seals.is_awaiting_quorum() && !uncopied.is_empty() {
             copy_cursor.store(self.copy_history(uncopied).await?, Ordering::Relaxed);
         }
+        if self.custody.seals.is_awaiting_quorum() {
+            self.compare_open_slots(start).await?;
+        }
         // The slot may be waiting for room among the unsure reports.
         self.revisit_unsure(unsure_cursor).await?;
         Err(Reason::NotSynced.into())
+    }
+
+    /// Compares one scope of the slots that a jump of the clock has left between `first_open_anchor`
+    /// and the recent ones. They cannot close without a quorum, and every listing covers them.
+    async fn compare_open_slots(&self, first_open_anchor: Slot) -> Result<(), RequestError> {
+        let (parameters, progress) = (self.chain.parameters(), &self.custody.progress);
+        let Some(slots) = progress.get_uncompared_slots(first_open_anchor) else { return Ok(()) };
+        let anchors = SealScope::new(parameters, slots, [].into()).anchor_slots;
+        if !self.find_difference(anchors.clone(), parameters.validator_count.into()).await? {
+            progress.add_compared_slots(anchors);
+        }
+        Ok(())
     }
 
     pub(super) fn get_first_open_anchor(&self) -> Slot {

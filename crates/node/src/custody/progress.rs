@@ -45,6 +45,20 @@ struct Progress {
     are_seals_unavailable: bool,
     /// The newest anchor slots that were compared with peers without a gap.
     recent: Option<Range<Slot>>,
+    /// Whether all slots have been synced since they were last reopened, unlike on an empty disk.
+    was_synced: bool,
+    /// Slots before `recent`, in which two thirds held no report that is absent here while they were open.
+    compared: Range<Slot>,
+}
+
+impl Progress {
+    /// Follows each change of `settled_end`, `recent` or `compared`.
+    fn update_comparison(&mut self) {
+        let Some(Range { start, .. }) = self.recent else { return };
+        self.was_synced |= self.settled_end >= start;
+        // After a step back of the clock, the later slots can gain reports again.
+        self.compared.end = self.compared.end.min(start);
+    }
 }
 
 /// Closed slots to revisit.
@@ -139,6 +153,31 @@ impl SyncProgress {
             || anchors.start >= self.get_first_synced_anchor(current_slot)
     }
 
+    /// Returns the first of the compared slots, if they fill a gap between the settled and the recent
+    /// ones. That suffices for a client's listing, which merges two thirds of the validators.
+    pub fn get_compared_start(&self, current_slot: Slot) -> Option<Slot> {
+        let first_synced = self.get_first_synced_anchor(current_slot);
+        let Progress { settled_end, compared, .. } = &*self.progress.borrow();
+        (compared.contains(settled_end) && (1..=compared.end).contains(&first_synced))
+            .then_some(compared.start)
+    }
+
+    /// Returns the slots of that gap which are still to be compared, if it starts at `first_open_anchor`.
+    pub(super) fn get_uncompared_slots(&self, first_open_anchor: Slot) -> Option<Range<Slot>> {
+        let Progress { settled_end, recent, was_synced, compared, .. } = &*self.progress.borrow();
+        let start = if compared.contains(settled_end) { compared.end } else { *settled_end };
+        let slots = start..recent.as_ref()?.start;
+        (*was_synced && *settled_end >= first_open_anchor && !slots.is_empty()).then_some(slots)
+    }
+
+    pub(super) fn add_compared_slots(&self, slots: Range<Slot>) {
+        self.progress.send_modify(|progress| {
+            let Range { start, end } = progress.compared;
+            progress.compared = if end == slots.start { start.min(end)..slots.end } else { slots };
+            progress.update_comparison();
+        });
+    }
+
     pub(super) fn get_settled_end(&self) -> Slot {
         self.progress.borrow().settled_end
     }
@@ -164,12 +203,19 @@ impl SyncProgress {
     }
 
     pub(super) fn set_recent(&self, recent: Range<Slot>) {
-        self.progress.send_modify(|progress| progress.recent = Some(recent));
+        self.progress.send_modify(|progress| {
+            progress.recent = Some(recent);
+            progress.update_comparison();
+        });
     }
 
     pub(super) fn set_settled_end(&self, settled_end: Slot) {
         self.progress.send_modify(|progress| {
+            if settled_end < progress.settled_end {
+                (progress.was_synced, progress.compared) = (false, 0..0);
+            }
             (progress.settled_end, progress.is_closing_requested) = (settled_end, false);
+            progress.update_comparison();
         });
     }
 }

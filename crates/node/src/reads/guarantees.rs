@@ -160,10 +160,14 @@ impl Reads {
         if request.core.is_some() && anchors.len() > max_slot_count as usize {
             return Err(Reason::Oversize);
         }
+        let (progress, slot) = (&self.custody.progress, self.chain.get_current_slot());
         // A round publishes its unsure reports before its progress, so that is read first.
-        Ok(self.custody.progress.is_synced(anchors.clone(), self.chain.get_current_slot())
+        let compared_start = progress.get_compared_start(slot).filter(|_| !is_validator);
+        // Without a quorum, a further compared slot expires undecided in every slot.
+        let uncompared = anchors.start..anchors.end.min(compared_start.unwrap_or(Slot::MAX));
+        Ok((compared_start.is_some() || progress.is_synced(anchors.clone(), slot))
             && (is_validator || !self.custody.seals.has_unclosed_predecessor_slots(&anchors))
-            && (is_validator || !self.custody.has_unanswered_slots(&anchors))
+            && (is_validator || !self.custody.has_unanswered_slots(&uncompared))
             && !self.custody.seals.has_unsure(anchors)
             && self.custody.seals.knows_history()
             && self.custody.catalog.check_index().is_ok())
