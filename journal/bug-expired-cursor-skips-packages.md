@@ -6,4 +6,7 @@ An independent tester of the fixes for time offsets found it with `offsets/expir
 
 **Fix.** That change to the followers is reverted, at the cost of reopening its bug.
 
-**Test.** Only the script shows this effect. A simulation in which all six lost the file passed with 1c1b771 too, and was dropped. `new_follower_keeps_running_after_an_outage_of_two_thirds` fails if that change returns.
+**Tests.** With the followers of 1c1b771 restored, both of these fail:
+
+- The simulation's `cursor_before_deleted_packages_expires_although_two_thirds_have_lost_their_running_time` then gets a package of slot 80 instead of `ExpiredCursor`. Like the script, it keeps submitting, and four of six lose the file. An earlier simulation in which all six lost it passed with 1c1b771 too, and was dropped.
+- Python's `test_cursor_expires_although_the_validators_have_lost_their_running_time` mocks the replies to CE 228.

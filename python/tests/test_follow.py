@@ -3,7 +3,7 @@
 import asyncio
 import json
 import select
-from collections.abc import Sequence
+from collections.abc import AsyncIterator, Sequence
 from dataclasses import replace
 from functools import partial
 from typing import Any
@@ -15,6 +15,7 @@ from harness import Deployment, assert_idle_until, run_cli, start_cli, start_dev
 from coreguard import Client, Cursor, ExpiredCursorError, Import, InvalidDataError, UnavailableError
 from coreguard.codec import encode_int, encode_list
 from coreguard.expired_roots import has_deleted_exporter
+from coreguard.follower import Follower
 from coreguard.listing import HolderCount, Listing, _request_held, _request_page
 from coreguard.lookup import request_lookups
 from coreguard.order import sort_by_imports
@@ -196,6 +197,29 @@ async def test_only_a_cursor_that_has_advanced_expires(devnet, client, receipt, 
     assert await read_hashes(client.follow_packages(cursor), 1)
     with pytest.raises(ExpiredCursorError, match="slot 0"):
         await read_hashes(client.follow_packages(replace(cursor, has_advanced=True)), 1)
+
+
+async def test_cursor_expires_although_the_validators_have_lost_their_running_time(
+    devnet: Deployment, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Such a validator deletes nothing more, but may have deleted the cursor's slots already."""
+    # This is the reply to CE 228 of a validator without a running time.
+    connection = MagicMock(send_request=AsyncMock(return_value=[b"\0"]))
+
+    async def poll_pooled(validators: Sequence[Any], request: Any) -> AsyncIterator[Any]:
+        for validator in validators:
+            yield await request(connection, validator)
+
+    peers = MagicMock(network=devnet.network, poll_pooled=poll_pooled)
+    slot = devnet.network.parameters.get_retention_end_slot(100)
+    monkeypatch.setattr("coreguard.follower.fetch_confirmed_slot", AsyncMock(return_value=slot))
+    validators = range(devnet.network.parameters.validator_count)
+    monkeypatch.setattr(
+        "coreguard.clock.fetch_confirmed_validators", AsyncMock(return_value=validators)
+    )
+    cursor = replace(Cursor.create(devnet.network, [0]), has_advanced=True)
+    with pytest.raises(ExpiredCursorError, match="slot 0"):
+        await Follower(peers, cursor)._apply_retention()
 
 
 async def test_invalid_cursors_are_rejected(devnet, client):

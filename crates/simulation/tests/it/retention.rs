@@ -317,6 +317,77 @@ fn overtaken_package_is_listed() {
     });
 }
 
+async fn fetch_listed_hashes(cluster: &mut Cluster) -> Result<Vec<WorkPackageHash>, Error> {
+    let listed = cluster.create_client().list_guarantees(0, 0..Slot::MAX).await?;
+    Ok(listed.iter().map(|guarantee| guarantee.package_hash()).collect())
+}
+
+#[test]
+fn package_is_listed_after_a_jump_while_a_third_is_down() {
+    // In the last case, the open slots fill several scopes.
+    for (retention_slots, jump_slots) in [(150, 60), (150, JUMP_SLOTS), (40_000, LONG_JUMP_SLOTS)] {
+        let mut config = build_long_config(10_000);
+        config.parameters.retention_slots = retention_slots;
+        run_with(config, async |cluster| {
+            let package = certify_small(cluster, 0).await;
+            cluster.wait_slots(30).await;
+            cluster.kill(4..6);
+            cluster.set_clocks_ahead(jump_slots);
+            cluster.wait_slots(30).await;
+            let hashes = fetch_listed_hashes(cluster).await;
+            assert_eq!(hashes.unwrap(), [package.hash()], "a jump of {jump_slots} slots");
+        });
+    }
+}
+
+/// Returns whether `host` tells a client that it is synced for the retained slots.
+async fn is_synced_for_listing(cluster: &mut Cluster, host: HostIndex) -> bool {
+    let first_slot = cluster.get_slot() - LONG_RETENTION_SLOTS;
+    let request = ListRequest { first_slot, end_slot: Slot::MAX, core: None, after: None };
+    let (request, client) = (codec::encode(&request), cluster.create_client());
+    let reply = exchange(client.endpoint(), host, kind::LIST_GUARANTEES, &[&request]).await;
+    codec::decode::<ListResponse>(&reply.unwrap()[0]).unwrap().is_synced
+}
+
+#[test]
+fn empty_disk_lists_no_open_slots_without_a_quorum() {
+    run_with(build_long_config(10_000), async |cluster| {
+        certify_and_jump(cluster, JUMP_SLOTS).await;
+        cluster.kill(4..6);
+        cluster.wipe_disk(0);
+        cluster.restart([0]).await;
+        cluster.set_clocks_ahead(2 * JUMP_SLOTS);
+        cluster.wait_slots(30).await;
+        assert!(is_synced_for_listing(cluster, 1).await);
+        assert!(!is_synced_for_listing(cluster, 0).await);
+        let result = fetch_listed_hashes(cluster).await;
+        assert!(matches!(result, Err(Error::TooFewListings { .. })), "{result:?}");
+    });
+}
+
+#[test]
+fn validator_that_missed_a_package_during_a_jump_does_not_deny_it_without_a_quorum() {
+    // In the second case, too few holders are left for host 0 to copy the guarantee.
+    for wiped_hosts in [0..0, 2..4] {
+        run_with(build_long_config(10_000), async |cluster| {
+            cluster.wait_slots(30).await;
+            cluster.isolate(&[0]);
+            cluster.set_clocks_ahead(JUMP_SLOTS);
+            cluster.wait_slots(20).await;
+            let core = u16::from(cluster.get_guarantors(0).contains(&0));
+            let packages = [certify_small(cluster, core).await];
+            cluster.wait_slots(30).await;
+            cluster.kill(4..6);
+            wiped_hosts.clone().for_each(|host| cluster.wipe_disk(host));
+            cluster.restart(wiped_hosts.clone()).await;
+            cluster.isolate(&[]);
+            cluster.wait_slots(30).await;
+            assert_eq!(cluster.has_shards(0, &packages), wiped_hosts.is_empty());
+            assert_eq!(is_synced_for_listing(cluster, 0).await, wiped_hosts.is_empty());
+        });
+    }
+}
+
 fn create_follower(cluster: &mut Cluster) -> Follower {
     let client = cluster.create_client();
     let filter = PackageFilter { cores: [0].into(), builder: None };
@@ -355,6 +426,28 @@ fn new_follower_keeps_running_after_an_outage_of_two_thirds() {
         let (last, mut follower) = (certify_small(cluster, 0).await, create_follower(cluster));
         assert_eq!(collect_hashes(cluster, &mut follower).await.last(), Some(&last.hash()));
         assert_eq!(collect_hashes(cluster, &mut follower).await, []);
+    });
+}
+
+#[test]
+fn cursor_before_deleted_packages_expires_although_two_thirds_have_lost_their_running_time() {
+    run_with(build_long_config(10_000), async |cluster| {
+        let (first, mut follower) = (certify_small(cluster, 0).await, create_follower(cluster));
+        assert_eq!(collect_hashes(cluster, &mut follower).await, [first.hash()]);
+        let cursor = follower.cursor().clone();
+        drop(follower);
+        // A validator without a stored package would take the network's time as its running time.
+        let packages = certify_series(cluster, LONG_RETENTION_SLOTS as usize + 50).await;
+        assert!((0..6).all(|host| !cluster.has_shards(host, &packages[..1])));
+        cluster.kill(cluster.list_hosts());
+        for host in &cluster.hosts[..4] {
+            host.disk.remove(Path::new(RUNNING_TIME_PATH)).unwrap();
+        }
+        cluster.restart(cluster.list_hosts()).await;
+        cluster.wait_slots(30).await;
+        let mut follower = cluster.create_client().follow(cursor).unwrap();
+        let result = follower.next_package().await.map(|package| package.anchor_slot());
+        assert!(matches!(result, Err(Error::ExpiredCursor { .. })), "{result:?}");
     });
 }
 
