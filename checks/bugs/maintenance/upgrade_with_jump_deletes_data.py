@@ -7,7 +7,8 @@ import sys
 import time
 from pathlib import Path
 
-sys.path[:0] = [str(Path(__file__).parents[1] / name) for name in ("", "upgrade")]
+sys.path.insert(0, str(Path(__file__).parents[1]))
+sys.path.insert(0, str(Path(__file__).parents[1] / "upgrade"))
 import harness
 import releases
 from harness import IS_CONTROL, require, run_script
