@@ -12,7 +12,7 @@ An independent tester of importers found it with `importers/guaranteed_parent_ca
 
 **Cost.** While a validator is silent, a guarantor refuses an unknown import after 1.8 s instead of 0.9 s.
 
-**Limits.** The refusal remains possible if no holder answers within 900 ms. With more than 65 validators, 64 denials can also arrive before a holder's reply, until the shards have spread the guarantee. A root does not name its core, so a guarantor cannot tell whose reply to wait for. An import after the parent's receipt has neither limit.
+**Limits.** The refusal remains possible if no holder answers within 900 ms. With more than 65 validators, 64 denials can also arrive before a holder's reply, until the shards have spread the guarantee. A root does not name its core, so a guarantor cannot tell whose reply to wait for. An import after the parent's receipt has neither limit. The expected failure is `a_parent_that_only_its_slow_guarantors_hold_is_found_in_a_large_network`.
 
 | Option that was not built | Drawback |
 |---|---|

@@ -79,24 +79,38 @@ async fn a_guarantee_that_is_still_being_pushed_is_found() {
     }
 }
 
+async fn check_import_from_slow_guarantors(validator_count: u16) {
+    let mut cluster = Cluster::start(validator_count, &[2]);
+    let exports = cluster.generate_exports(1);
+    let package = cluster.guarantee(0, 100, &exports, &exports);
+    package.guarantors.iter().for_each(|&index| cluster.get_server(index).store(&package));
+    cluster.set_behavior(&package.guarantors, Behavior::Delayed(Duration::from_millis(500)));
+    let other = (0..).find(|index| !package.guarantors.contains(index)).expect("a non-guarantor");
+    let (validator, guarantee) = (cluster.create_validator_recovery(other), &package.guarantee);
+    for key in [
+        GuaranteeKey::SegmentsRoot(guarantee.segments_root()),
+        GuaranteeKey::Package(guarantee.package_hash()),
+    ] {
+        let result = find_reports(&validator, &[key]).await;
+        assert_eq!(
+            result,
+            Ok(vec![vec![guarantee.report_hash()]]),
+            "unknown among {validator_count}"
+        );
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_parent_that_only_its_slow_guarantors_hold_is_found_for_an_import() {
-    for validator_count in [9, 63] {
-        let mut cluster = Cluster::start(validator_count, &[2]);
-        let exports = cluster.generate_exports(1);
-        let package = cluster.guarantee(0, 100, &exports, &exports);
-        package.guarantors.iter().for_each(|&index| cluster.get_server(index).store(&package));
-        cluster.set_behavior(&package.guarantors, Behavior::Delayed(Duration::from_millis(500)));
-        let other = (0..).find(|index| !package.guarantors.contains(index)).unwrap();
-        let (validator, guarantee) = (cluster.create_validator_recovery(other), &package.guarantee);
-        for key in [
-            GuaranteeKey::SegmentsRoot(guarantee.segments_root()),
-            GuaranteeKey::Package(guarantee.package_hash()),
-        ] {
-            let result = find_reports(&validator, &[key]).await;
-            assert_eq!(result, Ok(vec![vec![guarantee.report_hash()]]), "{validator_count}");
-        }
-    }
+    check_import_from_slow_guarantors(9).await;
+    check_import_from_slow_guarantors(63).await;
+}
+
+/// An open bug: see `journal/bug-guaranteed-parent-called-unknown.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "unknown among 102")]
+async fn a_parent_that_only_its_slow_guarantors_hold_is_found_in_a_large_network() {
+    check_import_from_slow_guarantors(102).await;
 }
 
 #[tokio::test(start_paused = true)]

@@ -340,6 +340,23 @@ fn package_is_listed_after_a_jump_while_a_third_is_down() {
     }
 }
 
+/// An open bug: see `journal/bug-jump-in-outage-stops-listing.md`.
+#[test]
+#[should_panic(expected = "the listing fails")]
+fn package_is_listed_after_a_jump_and_a_restart_while_a_third_is_down() {
+    run_with(build_long_config(10_000), async |cluster| {
+        let package = certify_small(cluster, 0).await;
+        cluster.wait_slots(30).await;
+        cluster.kill(4..6);
+        cluster.set_clocks_ahead(JUMP_SLOTS);
+        cluster.wait_slots(10).await;
+        cluster.restart([0]).await;
+        cluster.wait_slots(30).await;
+        let hashes = fetch_listed_hashes(cluster).await.expect("the listing fails");
+        assert_eq!(hashes, [package.hash()]);
+    });
+}
+
 /// Returns whether `host` tells a client that it is synced for the retained slots.
 async fn is_synced_for_listing(cluster: &mut Cluster, host: HostIndex) -> bool {
     let first_slot = cluster.get_slot() - LONG_RETENTION_SLOTS;
