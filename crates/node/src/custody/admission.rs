@@ -42,7 +42,7 @@ pub const COPY_BATCH_SIZE: usize = 256;
 /// A batch is mostly round trips, but more would occupy all of `Pool::Short` with signatures.
 const CONCURRENT_BATCH_COUNT: usize = 2;
 /// Copying this many guarantees takes about as much CPU time as one small request.
-const GUARANTEES_PER_REQUEST: usize = 16;
+pub(super) const GUARANTEES_PER_REQUEST: usize = 16;
 /// With this many unsure reports, a slot that would add more stays open.
 pub(super) const MAX_UNSURE_COUNT: usize = 65_536;
 

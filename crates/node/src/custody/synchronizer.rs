@@ -8,7 +8,7 @@
 //! | `overtaken` | Stores those of slots that expired before they closed, but are not deletable yet |
 //! | `revision` | Withdraws a report that can get no certificate, or reverses an exclusion |
 //! | `restoration` | Reverses the withdrawal of a report whose shards a quorum stores |
-//! | `revalidation` | Finds the withdrawn reports of a replaced schedule record |
+//! | `revalidation` | Replaces the guarantees that were stored under a replaced schedule record |
 //! | `inheritance` | Takes over the exclusions of the index's previous holder |
 //! | `quarantine` | Stores that holder's undecided reports, without a statement about them |
 //! | `divergence` | Announces held reports to the validators that have excluded them |

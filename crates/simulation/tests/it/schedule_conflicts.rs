@@ -8,8 +8,8 @@ use coreguard_client::{Client, Cursor, Error, PackageFilter};
 use coreguard_network::{Incoming, simulation::get_address};
 use coreguard_node::TaskFailure;
 use coreguard_protocol::{
-    ChainView, Reason, RecordList, Refusal, Schedule, ScheduleRecord, Slot, Validator, codec,
-    development,
+    ChainView, Reason, RecordList, Refusal, ReportGuarantee, Schedule, ScheduleRecord, Slot,
+    Validator, VerifiedGuarantee, codec, development,
     messages::{GuaranteeKey, GuaranteeLookup, NodeStatus, ScheduleRequest, Seal, kind},
 };
 use coreguard_simulation::{Cluster, ClusterConfig, HostIndex, TestPackage, Violation, simulate};
@@ -440,12 +440,8 @@ fn run_split(
     assert_eq!(violations, []);
 }
 
-/// Gives the first `dropped_count` hosts a record with other guarantors, and submits a package to a
-/// pair of them that only this record assigns.
-async fn submit_under_dropped_record(
-    cluster: &mut Cluster,
-    dropped_count: HostIndex,
-) -> Arc<TestPackage> {
+/// Gives the first `dropped_count` hosts a record with other guarantors.
+fn split_schedule(cluster: &Cluster, dropped_count: HostIndex) {
     append_signed(&cluster.schedule, 100, |record| record.seed = [0; 32]);
     for host in cluster.list_hosts() {
         // This defers the automatic repair.
@@ -455,16 +451,30 @@ async fn submit_under_dropped_record(
         let seed = [(host < dropped_count).into(); 32];
         append_signed(get_schedule(cluster, host), 100, |record| record.seed = seed);
     }
-    let guarantor = loop {
+}
+
+/// Waits for a rotation in which only the dropped record assigns a pair of its holders to core 0, and
+/// returns one of them.
+async fn wait_for_dropped_pair(cluster: &Cluster, dropped_count: HostIndex) -> HostIndex {
+    loop {
         cluster.wait_for_rotation().await;
         let (slot, kept) = (cluster.get_slot(), cluster.get_guarantors(0));
         let epoch = get_schedule(cluster, 0).get_epoch_at(slot).unwrap();
         let group = epoch.get_guarantors(0, slot).unwrap();
         let signers = Vec::from_iter(group.into_iter().filter(|&host| host < dropped_count));
         if signers.len() >= 2 && group.iter().filter(|host| kept.contains(host)).count() < 2 {
-            break signers[0];
+            return signers[0];
         }
-    };
+    }
+}
+
+/// Splits the schedule, and submits a package that only the dropped record's guarantors sign.
+async fn submit_under_dropped_record(
+    cluster: &mut Cluster,
+    dropped_count: HostIndex,
+) -> Arc<TestPackage> {
+    split_schedule(cluster, dropped_count);
+    let guarantor = wait_for_dropped_pair(cluster, dropped_count).await;
     let package = prepare_small(cluster, 0);
     let _ = cluster.create_client().submit_to(guarantor, &package.signed, Default::default()).await;
     for host in 0..dropped_count {
@@ -499,21 +509,28 @@ fn check_reads_after_repair(validator_count: u16, dropped_count: HostIndex) {
         let package = certify_small(cluster, 0).await;
         cluster.wait_slots(40).await;
 
+        let is_certified = usize::from(dropped_count) >= cluster.parameters().quorum();
+        let mut expected = Vec::from_iter(is_certified.then_some(dropped.hash()));
+        expected.push(package.hash());
         let client = cluster.create_client();
         let listed = client.list_guarantees(0, 0..Slot::MAX).await;
         let listed =
             listed.unwrap_or_else(|error| panic!("the listing fails after the repair: {error}"));
-        assert_eq!(Vec::from_iter(listed.iter().map(|each| each.package_hash())), [package.hash()]);
+        assert_eq!(Vec::from_iter(listed.iter().map(|each| each.package_hash())), expected);
         let filter = PackageFilter { cores: [0].into(), builder: None };
         let cursor = Cursor::new(cluster.schedule.network(), filter, 0);
         let mut follower = client.follow(cursor).unwrap();
-        assert_eq!(collect_hashes(cluster, &mut follower, 10).await, [package.hash()]);
+        assert_eq!(collect_hashes(cluster, &mut follower, 10).await, expected);
         assert!(follower.cursor().get_first_open_slot() > dropped.signed.anchor_slot);
 
-        // The denial then needs a validator that stores the invalid guarantee.
+        // The answer then needs a validator that stores the invalid guarantee.
         cluster.kill([validator_count - 1]);
         let result = client.find_guarantee(GuaranteeKey::Package(dropped.hash())).await;
-        assert!(matches!(result, Err(Error::NotFound(_))), "{result:?}");
+        if is_certified {
+            assert_eq!(*result.unwrap().report(), dropped.report);
+        } else {
+            assert!(matches!(result, Err(Error::NotFound(_))), "{result:?}");
+        }
     });
 }
 
@@ -581,4 +598,107 @@ fn certified_report_of_a_dropped_record_is_not_denied_with_a_third_lying() {
 #[should_panic(expected = "the listing fails after the repair")]
 fn certified_reports_of_a_dropped_record_fail_no_read() {
     check_reads_after_repair(6, 5);
+}
+
+/// Splits six validators evenly, and submits one package to guarantors of each side. All six store their
+/// shards, and hosts 0 to 2 a guarantee that is invalid under the kept record.
+async fn submit_to_both_sides(cluster: &mut Cluster) -> Arc<TestPackage> {
+    split_schedule(cluster, 3);
+    let guarantors = loop {
+        let dropped = wait_for_dropped_pair(cluster, 3).await;
+        let kept = Vec::from_iter(cluster.get_guarantors(0).into_iter().filter(|&host| host >= 3));
+        if kept.len() >= 2 {
+            break [dropped, kept[0]];
+        }
+    };
+    let (package, client) = (prepare_small(cluster, 0), cluster.create_client());
+    let submit = |guarantor| client.submit_to(guarantor, &package.signed, Default::default());
+    futures::future::join_all(guarantors.map(submit)).await;
+    for host in cluster.list_hosts() {
+        wait_for_shards(cluster, host, std::slice::from_ref(&package), 10).await;
+        assert_eq!(has_valid_guarantee(cluster, host, &package).await, host >= 3);
+    }
+    enable_repair_after_delay(cluster).await;
+    package
+}
+
+async fn read_guarantee(
+    cluster: &Cluster,
+    host: HostIndex,
+    package: &TestPackage,
+) -> ReportGuarantee {
+    let node = cluster.get_host(host).node.as_ref().unwrap();
+    let stored = node.find_stored_guarantees(GuaranteeKey::Package(package.hash())).await.unwrap();
+    assert_eq!(stored.len(), 1);
+    stored[0].guarantee().clone()
+}
+
+async fn has_valid_guarantee(cluster: &Cluster, host: HostIndex, package: &TestPackage) -> bool {
+    let guarantee = read_guarantee(cluster, host, package).await;
+    VerifiedGuarantee::verify(&*cluster.schedule, guarantee).is_ok()
+}
+
+async fn check_lookup_and_listing(cluster: &mut Cluster, package: &TestPackage) {
+    let client = cluster.create_client();
+    let guarantee = client.find_guarantee(GuaranteeKey::Package(package.hash())).await.unwrap();
+    assert_eq!(*guarantee.report(), package.report);
+    let listed = client.list_guarantees(0, 0..Slot::MAX).await.unwrap();
+    assert_eq!(Vec::from_iter(listed.iter().map(|each| each.package_hash())), [package.hash()]);
+}
+
+#[test]
+fn package_of_both_sides_is_read_with_a_third_down() {
+    run_split(6, 3, async |cluster| {
+        let package = submit_to_both_sides(cluster).await;
+        delete_schedules(cluster, 3).await;
+        cluster.wait_slots(6).await;
+        cluster.kill([4, 5]);
+        check_lookup_and_listing(cluster, &package).await;
+        check_readable(cluster, &[package]).await;
+    });
+}
+
+#[test]
+fn package_of_both_sides_is_refilled_from_the_dropped_side() {
+    run_split(6, 3, async |cluster| {
+        let packages = [submit_to_both_sides(cluster).await];
+        delete_schedules(cluster, 3).await;
+        cluster.wait_slots(6).await;
+        // No valid guarantee remains, except on the disks of the dropped side.
+        (0..3).for_each(|host| cluster.cut_power(host));
+        (3..6).for_each(|host| cluster.wipe_disk(host));
+        cluster.restart(0..6).await;
+        for host in cluster.list_hosts() {
+            wait_for_shards(cluster, host, &packages, 60).await;
+            assert!(has_valid_guarantee(cluster, host, &packages[0]).await);
+        }
+        cluster.wait_slots(20).await;
+        check_lookup_and_listing(cluster, &packages[0]).await;
+    });
+}
+
+#[test]
+fn invalid_guarantee_is_kept_until_an_honest_holder_returns() {
+    run_split(6, 3, async |cluster| {
+        let package = submit_to_both_sides(cluster).await;
+        let old_guarantee = codec::encode(&read_guarantee(cluster, 0, &package).await);
+        let mut forged = read_guarantee(cluster, 3, &package).await;
+        forged.signatures[0].signature = forged.signatures[1].signature;
+        let reply = codec::encode(&GuaranteeLookup::Found(vec![forged]));
+        cluster.get_host(3).behavior.lock().rewrite = Some(Box::new(move |context, message| {
+            let is_lookup = context.kind == kind::FIND_GUARANTEES && !context.is_initiator;
+            Some(if is_lookup { reply.clone() } else { message })
+        }));
+        cluster.kill([4, 5]);
+        delete_schedules(cluster, 3).await;
+        cluster.wait_slots(60).await;
+        assert!(has_true_records(cluster, 0));
+        assert_eq!(codec::encode(&read_guarantee(cluster, 0, &package).await), old_guarantee);
+
+        cluster.restart([5]).await;
+        cluster.wait_slots(40).await;
+        for host in 0..3 {
+            assert!(has_valid_guarantee(cluster, host, &package).await, "host {host}");
+        }
+    });
 }

@@ -4,6 +4,7 @@
 //! their newest anchors to expire would keep each old shard for a second retention period.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::mem;
 use std::ops::{ControlFlow, Range};
 use std::sync::atomic::Ordering;
 
@@ -14,7 +15,7 @@ use crate::aligned::DIRECT_ALIGNMENT;
 use crate::index::SlotRow;
 use crate::record::CHECKSUM_LEN;
 use crate::sections::Location;
-use crate::{Error, Record, StoredRecord};
+use crate::{Entry, Error, Record, StoredRecord};
 
 /// A section closes once its backfilled records are this fraction of the store. They arrive in the
 /// order of their anchors, and so expire at about the same time.
@@ -211,6 +212,37 @@ impl Store {
         }
         self.append_batch(&copies, Duplicates::Keep)?;
         Ok(Stage::Copying { due_slot, offset, record_count })
+    }
+
+    /// Appends a copy of each current record of the report of each of `entries`, with that entry. It
+    /// adds no report, and skips one with a damaged record, which a copy could not supersede.
+    pub fn replace_entries(&self, entries: &[Entry]) -> Result<(), Error> {
+        let (mut copies, mut batch_len) = (Vec::new(), 0);
+        for entry in entries {
+            let rows = self.index.get_rows((entry.anchor_slot, entry.report_hash))?;
+            let read_copy = |row: &SlotRow| {
+                let damaged = Error::Damaged { report_hash: entry.report_hash };
+                let record = self.read_head(row.location)?.ok_or(damaged)?;
+                let shard = row.shard_index.map(|_| self.read_shard(&record)).transpose()?;
+                Ok((Record { entry: entry.clone(), shard }, record.get_encoded_len()))
+            };
+            let records: Vec<_> = match select_current(&rows).map(read_copy).collect() {
+                Err(Error::Damaged { .. } | Error::Expired { .. } | Error::NoShard { .. }) => {
+                    continue;
+                }
+                result => result?,
+            };
+            // Rows are newest first, and the copies keep that order.
+            for (record, len) in records.into_iter().rev() {
+                copies.push(record);
+                batch_len += len;
+            }
+            if batch_len >= MAX_BATCH_LEN {
+                self.append_batch(&mem::take(&mut copies), Duplicates::Keep)?;
+                batch_len = 0;
+            }
+        }
+        self.append_batch(&copies, Duplicates::Keep)
     }
 
     fn is_current(&self, record: &StoredRecord) -> Result<bool, Error> {

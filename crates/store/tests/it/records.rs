@@ -241,3 +241,23 @@ fn only_the_end_of_a_large_section_stays_in_the_page_cache() {
     assert_eq!(*disk.1.evicted_ranges.read(), [0..2 << 20, 2 << 20..4 << 20]);
     assert_stored(&store, &records[..2]);
 }
+
+#[test]
+fn replaced_entries_keep_their_shards_and_add_no_report() {
+    let disk = MemoryFileSystem::new(5);
+    let (store, mut records) = (open_store(&disk), create_records(4, 2));
+    records[1].shard = None;
+    store.append(&records[..3]).unwrap();
+    let location = locate_shard(&disk, &records[2]);
+    flip_byte(&disk, &location.path, location.range.start);
+    let old_entry = records[2].entry.clone();
+
+    records.iter_mut().for_each(|record| record.entry.guarantee = vec![9; 100].into());
+    store.replace_entries(&Vec::from_iter(records.iter().map(|each| each.entry.clone()))).unwrap();
+    assert_stored(&store, &records[..2]);
+    assert_eq!(find_report(&store, &records[2]).unwrap().entry, old_entry);
+    assert_eq!(list_all(&store).len(), 3);
+
+    disk.crash();
+    assert_stored(&open_store(&disk), &records[..2]);
+}
