@@ -18,8 +18,10 @@ No other threshold helps. To three holders of six, an even split looks the same 
 
 **Rejected, not built.** Counting an invalid reply as a denial lets a client with a false record deny certified packages. Withdrawing after a failed verification alone does the same on a validator.
 
-**Still open.** If more than a third list a report of the dropped record, listings and followers fail on its slot until it expires.
+**Fix, for reports that both sides signed.** The dropped side [copies the valid guarantee](bug-package-of-both-sides-is-unreadable.md).
 
-- `reports_of_a_manually_dropped_record_fail_no_read` is the expected failure for an even split, and `certified_reports_of_a_dropped_record_fail_no_read` for a record that five of six held.
+**Still open.** If more than a third list a report that has no valid guarantee, listings and followers fail on its slot until it expires.
+
+- `reports_of_a_manually_dropped_record_fail_no_read` is the expected failure for an even split, and `certified_reports_of_a_dropped_record_fail_no_read` for a record that five of six held. That report is certified, so the second test requires it in the listing, the follower and the lookup. It used to require its denial, in assertions after the one that fails.
 - `withdrawals/repair_with_one_down_stops_listing`, from an independent tester of that attempt, showed that it also failed with one validator of the kept side down.
 - A liar that lists the report counts towards that third, also after an automatic repair. No test covers that.

@@ -652,8 +652,15 @@ fn package_of_both_sides_is_read_with_a_third_down() {
         let package = submit_to_both_sides(cluster).await;
         delete_schedules(cluster, 3).await;
         cluster.wait_slots(6).await;
-        cluster.kill([4, 5]);
-        check_lookup_and_listing(cluster, &package).await;
+        // An invalid reply counts if a valid one has preceded it, so each holder is tried as the last.
+        for down_hosts in [[3, 4], [3, 5], [4, 5]] {
+            cluster.kill(down_hosts);
+            for _ in 0..10 {
+                check_lookup_and_listing(cluster, &package).await;
+            }
+            cluster.restart(down_hosts).await;
+            cluster.wait_slots(6).await;
+        }
         check_readable(cluster, &[package]).await;
     });
 }
