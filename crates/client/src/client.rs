@@ -10,7 +10,8 @@ use coreguard_protocol::{
     ValIndex,
 };
 use coreguard_recovery::{
-    AddressBook, Recovery, RecoveryConfig, Resolver, ScheduleFetcher, create_system_resolver,
+    AddressBook, RecordSearchLock, Recovery, RecoveryConfig, Resolver, ScheduleFetcher,
+    create_system_resolver,
 };
 use coreguard_request::{Method, ReplyOf, RequestOf, call};
 use coreguard_runtime::{Clock, FlooredClock, SystemClock};
@@ -92,7 +93,7 @@ pub struct Client {
     pub(crate) bootstrap_peers: Arc<[PeerDetails]>,
     rng: Arc<Mutex<ChaCha8Rng>>,
     /// Held while records are fetched, so that concurrent calls share one search.
-    pub(crate) schedule_fetch_lock: Arc<tokio::sync::Mutex<()>>,
+    pub(crate) schedule_fetch_lock: Arc<RecordSearchLock>,
     _address_fetcher: Arc<AbortOnDropHandle<()>>,
 }
 

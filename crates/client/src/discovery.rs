@@ -83,7 +83,7 @@ impl Client {
     pub(crate) async fn fetch_epochs(&self, epochs: Range<EpochIndex>) -> Result<(), Error> {
         let is_incomplete = || self.schedule.find_missing(epochs.clone()).is_some();
         if is_incomplete() {
-            let _guard = self.schedule_fetch_lock.lock().await;
+            let _guard = self.schedule_fetch_lock.lock(&self.schedule, epochs.end - 1).await;
             let end_epoch = epochs.end.saturating_add(PREFETCH_EPOCHS);
             while is_incomplete() && self.search_new_records(epochs.start..end_epoch).await? {}
         }
@@ -109,7 +109,8 @@ impl Client {
         if is_incomplete() {
             // The validators of an old record may have left. A failure leaves them to be asked.
             let _ = self.fetch_latest_epoch().await;
-            let _guard = self.schedule_fetch_lock.lock().await;
+            // Only records that `schedule` has are searched for.
+            let _guard = self.schedule_fetch_lock.lock(&self.schedule, epochs.start).await;
             let (fetcher, peers) = (&self.schedule_fetcher, &self.bootstrap_peers);
             let epochs = epochs.start..epochs.end.saturating_add(PREFETCH_EPOCHS);
             while is_incomplete()

@@ -38,7 +38,7 @@ pub use error::Error;
 pub use expired_roots::ExpiredRootTally;
 pub use recovery::Recovery;
 pub use resolver::{DNS_TIMEOUT, Resolver, create_system_resolver};
-pub use schedule::{ScheduleFetchError, ScheduleFetcher};
+pub use schedule::{RecordSearchLock, ScheduleFetchError, ScheduleFetcher};
 pub use segments::{SegmentSelection, SegmentSink};
 pub use sources::race_with_fallback;
 pub use types::{FetchOptions, LocalSource, RecoveryConfig, RefinedPackage, Source, Stats};

@@ -75,7 +75,7 @@ impl Recovery {
     ) {
         let is_incomplete = || fetcher.schedule.find_missing(epochs.clone()).is_some();
         if is_incomplete() {
-            let _guard = fetcher.search_lock.lock().await;
+            let _guard = fetcher.search_lock.lock(&fetcher.schedule, epochs.end - 1).await;
             while is_incomplete()
                 && self.search_records(fetcher, &[], epochs.clone()).await == Some(true)
             {

@@ -1,6 +1,6 @@
 //! Fetches schedule records from peers (CE 233, or CE 210 from release 0.1.0).
 
-use std::{ops::Range, sync::Arc, time::Duration};
+use std::{cmp::Ordering, ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use coreguard_network::{Endpoint, TrafficClass};
@@ -13,7 +13,10 @@ use coreguard_request::{
     methods::{GetSchedule, GetScheduleRange},
 };
 use coreguard_runtime::{Pool, run_blocking};
-use tokio::time::timeout;
+use tokio::{
+    sync::{Mutex, MutexGuard},
+    time::timeout,
+};
 
 use crate::Recovery;
 
@@ -29,6 +32,31 @@ pub enum ScheduleFetchError {
     Invalid(#[from] ScheduleError),
 }
 
+/// Lets concurrent calls share one search for records.
+///
+/// A search for a record that does not exist waits `PAGE_TIMEOUT` for a silent validator, and a liar
+/// can name any epoch. So searches are queued by the evidence that their record exists.
+#[derive(Default)]
+pub struct RecordSearchLock {
+    /// For epochs before the end of the known records, all of which have a record.
+    earlier_epochs: Mutex<()>,
+    /// For the epoch at that end, which may have just begun.
+    next_epoch: Mutex<()>,
+    later_epochs: Mutex<()>,
+}
+
+impl RecordSearchLock {
+    /// Waits for the turn of a search that extends `schedule` up to `last_epoch`.
+    pub async fn lock(&self, schedule: &Schedule, last_epoch: EpochIndex) -> MutexGuard<'_, ()> {
+        let mutex = match last_epoch.cmp(&schedule.end_epoch()) {
+            Ordering::Less => &self.earlier_epochs,
+            Ordering::Equal => &self.next_epoch,
+            Ordering::Greater => &self.later_epochs,
+        };
+        mutex.lock().await
+    }
+}
+
 /// Adds peers' records to `schedule`.
 #[derive(Clone)]
 #[allow(missing_docs)]
@@ -37,7 +65,7 @@ pub struct ScheduleFetcher {
     pub schedule: Arc<Schedule>,
     pub class: TrafficClass,
     /// Lets the concurrent replies of a lookup share one search.
-    pub(crate) search_lock: Arc<tokio::sync::Mutex<()>>,
+    pub(crate) search_lock: Arc<RecordSearchLock>,
 }
 
 impl ScheduleFetcher {

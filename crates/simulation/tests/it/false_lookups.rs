@@ -2,17 +2,17 @@
 
 #![allow(clippy::unwrap_used, reason = "a panic fails the test")]
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use coreguard_client::Error;
+use coreguard_client::{Error, Source};
 use coreguard_network::simulation::Link;
 use coreguard_protocol::{
-    codec,
+    EpochIndex, ReportGuarantee, codec,
     messages::{GuaranteeKey, GuaranteeLookup, ListPosition, MAX_HOLDINGS, kind},
 };
-use coreguard_simulation::{Cluster, ClusterConfig, HostIndex};
-use tokio::time::Instant;
+use coreguard_simulation::{Cluster, ClusterConfig, HostIndex, TestPackage};
+use tokio::time::{Instant, timeout};
 
 use crate::support::*;
 
@@ -48,6 +48,61 @@ fn guarantee_of_a_withheld_record_does_not_veto_two_thirds_of_denials() {
         let result = client.find_guarantee(GuaranteeKey::Package([1; 32].into())).await;
         assert!(matches!(result, Err(Error::NotFound(_))), "{result:?}");
     });
+}
+
+/// The first epoch without a record after `certify_in_earlier_record`, and a later one.
+const UNSCHEDULED_EPOCHS: [EpochIndex; 2] = [102, 5_000];
+
+/// Certifies a package in epoch 1, whose record a new client lacks, and then mutes host 1.
+async fn certify_in_earlier_record(cluster: &mut Cluster) -> (Arc<TestPackage>, ReportGuarantee) {
+    cluster.append_record(1, |_| {});
+    cluster.append_record(100, |_| {});
+    assert_eq!(cluster.schedule.end_epoch(), UNSCHEDULED_EPOCHS[0]);
+    cluster.publish_schedule().await;
+    cluster.wait_for_slot(cluster.parameters().get_epoch_start(1)).await;
+    let package = prepare_small(cluster, 0);
+    let guarantee = certify(cluster, &package).await.guarantee().guarantee().clone();
+    cluster.wait_for_slot(cluster.parameters().get_epoch_start(3)).await;
+    cluster.get_host(1).behavior.lock().rewrite = Some(Box::new(|_, _| None));
+    (package, guarantee)
+}
+
+#[test]
+fn guarantee_of_an_unscheduled_epoch_and_a_mute_validator_fail_no_read() {
+    for false_epoch in UNSCHEDULED_EPOCHS {
+        run_with(ClusterConfig { epoch_count: 1, ..ClusterConfig::new(1, 6) }, async |cluster| {
+            let (package, mut guarantee) = certify_in_earlier_record(cluster).await;
+            guarantee.slot = cluster.parameters().get_epoch_start(false_epoch);
+            let lookup = codec::encode(&GuaranteeLookup::Found(vec![guarantee]));
+            cluster.get_host(0).behavior.lock().rewrite =
+                Some(Box::new(move |context, message| match context.kind {
+                    kind::FIND_GUARANTEES if !context.is_initiator => Some(lookup.clone()),
+                    _ => Some(message),
+                }));
+            delay_honest_hosts(cluster, 1);
+            for key in package.list_keys() {
+                let client = cluster.create_client();
+                let result = package.read_by_key(&client, key, Source::Shards).await;
+                assert!(matches!(result, Ok(true)), "by {key}: {result:?}");
+            }
+        });
+    }
+}
+
+/// A guarantor's status or a validator's time can make a client ask for any epoch.
+#[test]
+fn search_for_an_unscheduled_epoch_does_not_delay_an_existing_record() {
+    for false_epoch in UNSCHEDULED_EPOCHS {
+        run_with(ClusterConfig { epoch_count: 1, ..ClusterConfig::new(1, 6) }, async |cluster| {
+            certify_in_earlier_record(cluster).await;
+            let client = cluster.create_client();
+            client.fetch_epoch(3).await.unwrap();
+            let existing = timeout(Duration::from_secs(1), client.fetch_epoch(1));
+            let (unscheduled, existing) = tokio::join!(client.fetch_epoch(false_epoch), existing);
+            assert!(matches!(unscheduled, Err(Error::UnknownEpoch { .. })));
+            assert_eq!(existing.unwrap().unwrap().index(), 1);
+        });
+    }
 }
 
 #[test]
