@@ -511,3 +511,51 @@ fn two_guarantors_with_fast_clocks_neither_blame_the_client_nor_end_retention() 
         tokio::join!(submission, correct_clocks).0.unwrap();
     });
 }
+
+const OUTAGE_SLOTS: Slot = 10;
+
+/// Stops hosts 0 to 7 for `OUTAGE_SLOTS` while the network keeps an offset and host 8 is cut off.
+/// Hosts 0 to 2 return on empty disks, and host 3 with `clock_offset_ms`. Returns by how many slots
+/// the network's time has gone back.
+async fn measure_lost_slots(cluster: &mut Cluster, clock_offset_ms: i64) -> Slot {
+    step_clocks(cluster, ERROR_SLOTS).await;
+    step_clocks(cluster, 0).await;
+    cluster.isolate(&[8]);
+    cluster.kill(0..8);
+    (0..3).for_each(|host| cluster.wipe_disk(host));
+    cluster.wait_slots(OUTAGE_SLOTS).await;
+    cluster.get_host(3).set_clock_offset(clock_offset_ms);
+    cluster.restart(0..8).await;
+    cluster.wait_slots(4).await;
+    cluster.isolate(&[]);
+    cluster.wait_slots(OUTAGE_SLOTS).await;
+    let expected_slot = cluster.get_slot();
+    cluster.follow_host_time(4);
+    let lost_slots = expected_slot - cluster.get_slot();
+    certify_after_step(cluster).await;
+    assert_network_slot(cluster, cluster.list_hosts());
+    lost_slots
+}
+
+#[test]
+fn outage_of_all_but_one_keeps_the_offset_while_two_thirds_know_it() {
+    run(async |cluster| assert_eq!(measure_lost_slots(cluster, 0).await, 0));
+}
+
+#[test]
+fn outage_of_all_but_one_sets_the_time_back_by_at_most_its_length_and_a_slot() {
+    run(async |cluster| {
+        let lost_slots = measure_lost_slots(cluster, -3_600_000).await;
+        assert!(lost_slots <= OUTAGE_SLOTS + 1, "{lost_slots}");
+    });
+}
+
+/// Four validators cannot tell how long they were down, and the other four cannot prove it.
+#[test]
+#[should_panic = "the network's time has gone back"]
+fn outage_of_all_but_one_keeps_the_offset_despite_empty_disks_and_a_wrong_clock() {
+    run(async |cluster| {
+        let lost_slots = measure_lost_slots(cluster, -3_600_000).await;
+        assert_eq!(lost_slots, 0, "the network's time has gone back");
+    });
+}
