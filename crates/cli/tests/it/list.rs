@@ -13,14 +13,18 @@ use history::*;
 use rustix::process::Signal;
 use serde_json::Value;
 
-use crate::harness::{Workspace, get_text, wait_until};
+use crate::{
+    harness::{Workspace, get_text, wait_until},
+    operator::reserve_address,
+};
 
 /// More than the 2,048 slots of one window.
 const SLOT_COUNT: u32 = 2_100;
 
 #[tokio::test]
 async fn each_window_is_printed_before_the_next_is_listed() -> anyhow::Result<()> {
-    let (workspace, addresses) = (Workspace::new(), find_free_addresses()?);
+    let (workspace, addresses) =
+        (Workspace::new(), [(); VALIDATOR_COUNT as usize].map(|()| reserve_address()));
     let (directory, package_count) =
         (workspace.get_path(""), SLOT_COUNT * HISTORY_PACKAGES_PER_SLOT);
     let client = Client::connect(create_network(package_count, &addresses)?)?;

@@ -100,10 +100,10 @@ async fn new_network_needs_parameters_that_jam_accepts_but_an_existing_one_loads
     }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn authority_that_lost_its_file_continues_and_hands_over() {
     let parameters = Parameters { epoch_slots: 2, rotation_slots: 2, ..get_parameters(6) };
-    let cluster = Cluster::start(parameters.clone()).await;
+    let cluster = Cluster::start_simulated(parameters.clone()).await;
     let open = |planner, name: &str| {
         Authority::open(
             cluster.genesis.create_client(1),

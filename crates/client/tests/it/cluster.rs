@@ -1,10 +1,13 @@
-//! A network of real nodes on loopback, inside the test process.
+//! A network of real nodes on loopback or on simulated links, inside the test process.
 #![allow(clippy::unwrap_used)]
 
 use std::{
     net::{Ipv4Addr, SocketAddr},
     num::NonZeroU32,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicU16, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -13,14 +16,18 @@ use coreguard_client::{
     Client, ClientConfig, EventKind, PackageBuilder, SubmitOptions,
     authority::{DesiredState, Planner, ProgramId, Rollup},
 };
-use coreguard_network::{bind_socket, quinn::AsyncUdpSocket};
+use coreguard_network::{
+    bind_socket,
+    quinn::AsyncUdpSocket,
+    simulation::{self, Link},
+};
 use coreguard_node::{Environment, Node, Settings};
 use coreguard_protocol::{
     ChainView, CodeHash, CoreIndex, Group, Network, Parameters, Schedule, Seed, SigningKey,
     ValIndex, Validator, VerifiedReceipt, development,
 };
 use coreguard_refine::{BuiltinRefiner, ItemInput, ItemOutput, RefineFailure, Refiner};
-use coreguard_runtime::{Clock, SystemClock};
+use coreguard_runtime::{Clock, SystemClock, TokioClock, enable_inline_execution};
 use parking_lot::Mutex;
 use rand::{RngCore, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -28,6 +35,7 @@ use tempfile::TempDir;
 use tokio::time::{sleep, timeout};
 
 const WAIT_TIMEOUT: Duration = Duration::from_secs(60);
+const SIMULATED_GENESIS_TIME: Duration = Duration::from_secs(1_000);
 
 pub type Socket = Arc<dyn AsyncUdpSocket>;
 pub type EventLog = Arc<Mutex<Vec<(ValIndex, EventKind)>>>;
@@ -37,6 +45,14 @@ pub struct Genesis {
     pub network: Network,
     pub state: DesiredState,
     pub sockets: Vec<Socket>,
+    simulation: Option<Simulation>,
+}
+
+/// Replaces loopback and the system's clocks.
+struct Simulation {
+    links: simulation::Network,
+    clock: Arc<TokioClock>,
+    host_count: AtomicU16,
 }
 
 pub struct Cluster {
@@ -109,13 +125,28 @@ pub fn bind_loopback() -> Socket {
     bind_socket(SocketAddr::from((Ipv4Addr::LOCALHOST, 0))).unwrap()
 }
 
+impl Simulation {
+    fn bind_socket(&self) -> Socket {
+        self.links.bind(self.host_count.fetch_add(1, Relaxed), Link::default())
+    }
+}
+
 impl Genesis {
     pub fn new(parameters: Parameters) -> Self {
         Self::with_programs(parameters, ProgramId::get_builtins())
     }
 
     pub fn with_programs(parameters: Parameters, programs: Vec<ProgramId>) -> Self {
-        let sockets: Vec<_> = (0..parameters.validator_count).map(|_| bind_loopback()).collect();
+        Self::with_simulation(parameters, programs, None)
+    }
+
+    fn with_simulation(
+        parameters: Parameters,
+        programs: Vec<ProgramId>,
+        simulation: Option<Simulation>,
+    ) -> Self {
+        let bind_host = |_| simulation.as_ref().map_or_else(bind_loopback, Simulation::bind_socket);
+        let sockets: Vec<_> = (0..parameters.validator_count).map(bind_host).collect();
         let validators = (0..).zip(&sockets).map(|(id, socket)| {
             Validator::new(&development::get_seed(id), socket.local_addr().unwrap())
         });
@@ -134,13 +165,16 @@ impl Genesis {
         let roster = state.to_roster(&parameters).unwrap();
         let epoch_count = get_planner().horizon_epochs.get() + 1;
         let network = development::build_network(parameters, roster, epoch_count).unwrap();
-        Self { network, state, sockets }
+        Self { network, state, sockets, simulation }
     }
 
     /// Returns a client that knows only the first record.
     pub fn create_client(&self, seed: u8) -> Client {
-        let config =
-            ClientConfig::new(Arc::new(Schedule::new(self.network.clone())), bind_loopback());
+        let socket = self.simulation.as_ref().map_or_else(bind_loopback, Simulation::bind_socket);
+        let mut config = ClientConfig::new(Arc::new(Schedule::new(self.network.clone())), socket);
+        if let Some(simulation) = &self.simulation {
+            config.clock = simulation.clock.clone();
+        }
         Client::new(ClientConfig { seed: [seed; 32].into(), ..config }).unwrap()
     }
 }
@@ -154,6 +188,22 @@ impl Cluster {
     /// Starts every node, and waits until all sign packages of the current slot.
     pub async fn start(parameters: Parameters) -> Self {
         Self::start_with_refiner(Genesis::new(parameters), Arc::new(BuiltinRefiner)).await
+    }
+
+    /// As [`Self::start`], in virtual time, for a test whose steps must fall into certain slots. The
+    /// test's runtime must start paused.
+    pub async fn start_simulated(parameters: Parameters) -> Self {
+        enable_inline_execution();
+        let simulation = Simulation {
+            links: simulation::Network::new(1),
+            clock: Arc::new(TokioClock::new(SIMULATED_GENESIS_TIME)),
+            host_count: AtomicU16::new(0),
+        };
+        let genesis_time_ms = SIMULATED_GENESIS_TIME.as_millis() as u64;
+        let parameters = Parameters { genesis_time_ms, ..parameters };
+        let genesis =
+            Genesis::with_simulation(parameters, ProgramId::get_builtins(), Some(simulation));
+        Self::start_with_refiner(genesis, Arc::new(BuiltinRefiner)).await
     }
 
     pub async fn start_with_refiner(genesis: Genesis, refiner: Arc<dyn Refiner>) -> Self {
@@ -177,15 +227,18 @@ impl Cluster {
     }
 
     pub async fn start_node_with_refiner(&mut self, index: ValIndex, refiner: Arc<dyn Refiner>) {
+        let socket = self.genesis.sockets[usize::from(index)].clone();
+        let mut environment = Environment { refiner, ..Environment::new(socket) };
+        if let Some(simulation) = &self.genesis.simulation {
+            environment.clock = simulation.clock.clone();
+            environment.raw_clock = simulation.clock.clone();
+        }
         let node = Node::start(
             self.genesis.network.clone(),
             development::get_seed(index.into()),
             self.directory.path().join(format!("validator-{index}")),
             Settings::default(),
-            Environment {
-                refiner,
-                ..Environment::new(self.genesis.sockets[usize::from(index)].clone())
-            },
+            environment,
         );
         self.nodes[usize::from(index)] = Some(node.await.unwrap());
     }

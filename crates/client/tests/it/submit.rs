@@ -56,9 +56,10 @@ async fn verification_of_rpc_reads_does_not_delay_a_package() {
     cluster.client.submit_work(&work, &get_builder_key(), 0, &[], options).await.unwrap();
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn dead_group_is_outlasted_by_resubmitting_after_the_rotation() {
-    let mut cluster = Cluster::start(Parameters { rotation_slots: 8, ..get_parameters(9) }).await;
+    let mut cluster =
+        Cluster::start_simulated(Parameters { rotation_slots: 8, ..get_parameters(9) }).await;
     let client = cluster.client.clone();
     let anchor_slot = client.parameters().get_rotation(client.get_current_slot()).end;
     client.wait_for_slot(anchor_slot).await;
@@ -100,9 +101,10 @@ async fn fallback_core_is_used_only_while_the_group_is_down() {
     assert_eq!(submit(2).await, 2);
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn work_is_anchored_again_after_its_guarantors_restart() {
-    let mut cluster = Cluster::start(Parameters { slot_ms: 5_000, ..get_parameters(6) }).await;
+    let mut cluster =
+        Cluster::start_simulated(Parameters { slot_ms: 5_000, ..get_parameters(6) }).await;
     let (client, key) = (cluster.client.clone(), get_builder_key());
     for index in get_group(&client, 0) {
         cluster.stop_node(index).await;
@@ -121,9 +123,9 @@ async fn work_is_anchored_again_after_its_guarantors_restart() {
     );
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn restarted_guarantors_refuse_a_conflicting_report_for_resubmitted_bytes() {
-    let mut cluster = Cluster::start(get_parameters(6)).await;
+    let mut cluster = Cluster::start_simulated(get_parameters(6)).await;
     let (client, work) = (cluster.client.clone(), PackageBuilder::compute(1).build().unwrap());
     let package = work.sign(client.network(), 0, client.get_current_slot(), &get_builder_key());
     let receipt = client.submit(&package, SubmitOptions::default()).await.unwrap();

@@ -1,7 +1,7 @@
 //! The `coreguard_*` methods and subscriptions.
 
 use coreguard_client::{Client, PackageBuilder};
-use coreguard_protocol::{Parameters, Receipt, SigningKey, hex::to_hex};
+use coreguard_protocol::{Parameters, Receipt, SigningKey, Slot, hex::to_hex};
 use jam_types::AnyBytes;
 use jsonrpsee::{
     core::{
@@ -106,16 +106,22 @@ async fn refusals_of_a_flood_are_in_the_metrics_of_their_core() {
     let test = TestNetwork::start(build_parameters()).await;
     let builder = Client::connect(test.network.clone()).unwrap();
     let lead = builder.fetch_network_status().await.unwrap().get_groups().nth(1).unwrap()[0];
-    let packages =
-        (0..16).map(|index| test.sign_package(1, &build_file(100 + index), &get_builder_key()));
     let submit = async |package| builder.submit_to(lead, &package, Default::default()).await;
-    let refusal_count = (futures::future::join_all(packages.map(submit)).await.into_iter())
-        .filter_map(|result| result.err()?.get_refusal())
-        .filter(|refusal| refusal.reason == coreguard_protocol::Reason::RateLimited)
-        .count();
+    let (mut file_lens, mut refusal_count) = (100.., 0);
+    // While the lead's timers lag, it refuses packages as `Overloaded` before its rate limit applies.
+    wait_until(async || {
+        let sign_package = |len| test.sign_package(1, &build_file(len), &get_builder_key());
+        let packages = file_lens.by_ref().take(16).map(sign_package);
+        refusal_count = (futures::future::join_all(packages.map(submit)).await.into_iter())
+            .filter_map(|result| result.err()?.get_refusal())
+            .filter(|refusal| refusal.reason == coreguard_protocol::Reason::RateLimited)
+            .count();
+        refusal_count > 0
+    })
+    .await;
     let metrics = send_get(&test.servers[usize::from(lead)], "/metrics").await.1;
     let expected = format!("coreguard_rate_limited_packages_total{{core=\"1\"}} {refusal_count}\n");
-    assert!(refusal_count > 0 && metrics.contains(&expected), "{expected}: {metrics}");
+    assert!(metrics.contains(&expected), "{expected}: {metrics}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -134,24 +140,31 @@ async fn rejected_package_has_failed_status() {
 #[tokio::test(flavor = "multi_thread")]
 async fn package_sent_after_its_slot_is_late_on_the_dashboard_and_in_metrics() {
     let test = TestNetwork::start(build_parameters()).await;
-    let package = test.sign_package(1, &build_file(100), &get_builder_key());
-    let (builder, slot) = (Client::connect(test.network.clone()).unwrap(), package.anchor_slot);
-    builder.wait_for_slot(slot + 1).await;
+    let (server, ready_slot) = (&test.servers[0], test.get_current_slot());
+    let client = connect_websocket(server).await;
+    let fetch_dashboard = || call_method(&client, "dashboard", rpc_params![]);
+    // After a slow start, cells are stalled until the next survey finds the peers synced.
+    let mut slot = 0;
+    wait_until(async || {
+        let previous_row = fetch_dashboard().await["slots"][1].take();
+        slot = previous_row["slot"].as_u64().unwrap_or(0) as Slot;
+        slot >= ready_slot && previous_row["cells"] == json!(["empty", "empty"])
+    })
+    .await;
+    let work = PackageBuilder::publish(build_file(100)).build().unwrap();
+    let package = work.sign(&test.network, 1, slot, &get_builder_key());
+    let builder = Client::connect(test.network.clone()).unwrap();
     builder.submit(&package, Default::default()).await.unwrap();
 
-    let server = &test.servers[0];
     wait_until(async || {
         send_get(server, "/metrics").await.1.contains("\ncoreguard_late_guarantees_total 1\n")
     })
     .await;
-    let client = connect_websocket(server).await;
-    let fetch_dashboard = || call_method(&client, "dashboard", rpc_params![]);
     wait_until(async || fetch_dashboard().await["details"]["state"] == "late").await;
     let dashboard = fetch_dashboard().await;
     let row =
         dashboard["slots"].as_array().unwrap().iter().find(|row| row["slot"] == slot).unwrap();
-    assert_eq!(row["cells"][1], "late");
-    assert!(row["cells"][0] == "empty" || dashboard["start_slot"] == slot, "{row}");
+    assert_eq!(row["cells"], json!(["empty", "late"]));
     assert_eq!(dashboard["details"]["packages"][0]["package_hash"], json!(package.hash()));
 }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use coreguard_client::{Client, SignedPackage};
-use coreguard_node::{Environment, Event};
+use coreguard_node::Event;
 use coreguard_protocol::{Parameters, WorkPackageHash};
 use coreguard_rpc::Server;
 use jsonrpsee::{
@@ -92,7 +92,9 @@ async fn expired_package_is_not_available_while_too_few_validators_confirm_the_t
 
 #[tokio::test(flavor = "multi_thread")]
 async fn guaranteed_package_that_a_quorum_excludes_ends_as_expired() {
-    let mut test = TestNetwork::start(build_fast_parameters()).await;
+    // The sockets of stopped nodes stay bound, or another test could get their ephemeral ports.
+    let environments = bind_environments();
+    let mut test = TestNetwork::start_in(build_fast_parameters(), environments.clone()).await;
     let (client, first) = sign_new_package(&test).await;
     let slot = client.parameters().get_rotation(first.anchor_slot).end;
     let epoch = client.fetch_epoch(client.parameters().get_epoch_index(slot)).await.unwrap();
@@ -101,11 +103,9 @@ async fn guaranteed_package_that_a_quorum_excludes_ends_as_expired() {
     client.wait_for_slot(slot).await;
     let mut servers = Vec::from_iter(test.servers.drain(..).map(Some));
     let mut nodes = Vec::from_iter(test.nodes.drain(..).map(Some));
-    let mut addresses = Vec::new();
     for &index in &others {
         servers[index] = None;
         let node = nodes[index].take().unwrap();
-        addresses.push(node.local_address());
         wait_until(async || Arc::strong_count(&node) == 1).await;
         Arc::into_inner(node).unwrap().shutdown().await;
     }
@@ -114,9 +114,8 @@ async fn guaranteed_package_that_a_quorum_excludes_ends_as_expired() {
     let package = test.sign_package(0, &build_file(100), &get_builder_key());
     let restart_others = async {
         client.wait_for_slot(client.parameters().get_settled_slot(package.anchor_slot)).await;
-        for (&index, address) in others.iter().zip(addresses) {
-            let node = test.start_node(index as u32, Environment::bind(address).unwrap()).await;
-            nodes[index] = Some(node);
+        for &index in &others {
+            nodes[index] = Some(test.start_node(index as u32, environments[index].clone()).await);
         }
     };
     let follow_statuses = async {
@@ -147,11 +146,11 @@ async fn guaranteed_package_that_a_quorum_excludes_ends_as_expired() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn subscription_outlasts_lookups_that_fail() {
-    let mut test = TestNetwork::start(build_fast_parameters()).await;
+    // The sockets of stopped nodes stay bound, or another test could get their ephemeral ports.
+    let environments = bind_environments();
+    let mut test = TestNetwork::start_in(build_fast_parameters(), environments.clone()).await;
     test.servers.truncate(3);
-    let mut addresses = Vec::new();
     for node in test.nodes.drain(3..) {
-        addresses.push(node.local_address());
         wait_until(async || Arc::strong_count(&node) == 1).await;
         Arc::into_inner(node).unwrap().shutdown().await;
     }
@@ -165,8 +164,8 @@ async fn subscription_outlasts_lookups_that_fail() {
         let result = socket.request::<Value, _>("coreguard_packageStatus", params()).await;
         expect_call_error(result);
     }
-    for (index, address) in (3..).zip(addresses) {
-        test.nodes.push(test.start_node(index, Environment::bind(address).unwrap()).await);
+    for (index, environment) in (0..).zip(environments).skip(3) {
+        test.nodes.push(test.start_node(index, environment).await);
     }
     let item = timeout(TEST_TIMEOUT, subscription.next()).await.unwrap();
     let item: Value = item.expect("the subscription continues").unwrap();
