@@ -152,6 +152,8 @@ async def test_faulty_listers_hide_no_package(devnet, client, receipt, fault, mo
 
     # The pages must suffice without seals.
     monkeypatch.setattr("coreguard.listing.fetch_confirmed_slot", fail_without_quorum)
+    # After this delay, a slow mock would be sorted last or replaced by an honest lister.
+    monkeypatch.setattr("coreguard.peers._POLL_HEDGE_DELAY_SECS", 600)
     position = receipt.report.position
     false_page = [Position(position.anchor_slot, index.to_bytes(32)) for index in range(4096)]
     page = {"false_page": false_page, "no_guarantee": [position]}.get(fault, [])
@@ -319,6 +321,7 @@ async def test_first_read_of_shards_after_restarts_succeeds() -> None:
     with start_devnet(validators=6, slot_ms=500, rotation_slots=6) as devnet:
         async with Client(devnet.network) as client, Client(devnet.network) as other_client:
             guarantee = (await client.submit_package(devnet.build_package(0, b"block"))).guarantee
+            await devnet.wait_for_all_holders(guarantee.report)
             # Five validators cannot give a quorum unless the client connects to each of them.
             devnet.kill_validators([5])
             await client.collect_receipt(guarantee)
@@ -385,7 +388,10 @@ async def test_importer_follows_an_exporter_that_the_first_listing_of_its_core_h
     exporter = devnet.build_package(0, b"missed", anchor_slot=slot)
     imports = [Import(exporter.hash, 0, is_by_package=True)]
     packages = [exporter, devnet.build_package(1, b"found", imports=imports, anchor_slot=slot)]
-    positions = {(await client.submit_package(each)).report.position for each in packages}
+    reports = [(await client.submit_package(each)).report for each in packages]
+    # The sole lister must have the importer.
+    await devnet.wait_for_all_holders(reports[1])
+    positions = {each.position for each in reports}
     stale_cores = {0}
 
     async def request_page(
@@ -408,8 +414,10 @@ async def test_live_listing_has_an_exporter_that_its_first_lister_lacks(
     exporter = (await client.submit_package(devnet.build_package(0, b"slow"))).report
     slot, imports = exporter.anchor_slot, [Import(exporter.package_hash, 0, is_by_package=True)]
     package = devnet.build_package(0, b"fast", imports=imports, anchor_slot=slot)
-    positions = {exporter.position, (await client.submit_package(package)).report.position}
-    listers = []
+    importer = (await client.submit_package(package)).report
+    # The first lister must have the importer.
+    await devnet.wait_for_all_holders(importer)
+    positions, listers = {exporter.position, importer.position}, []
 
     async def request_page(connection: Connection, *arguments: Any, **options: Any) -> Any:
         page = await _request_page(connection, *arguments, **options)
@@ -514,6 +522,10 @@ async def test_new_follower_outlasts_the_expiry_of_what_it_has_returned_in_an_ou
         async with Client(devnet.network) as client:
             report = (await client.submit_package(devnet.build_package(0, b"oldest"))).report
             end_slot = devnet.network.parameters.get_retention_end_slot(report.anchor_slot)
+            # Four validators can show a quorum only if they have counted it before the outage.
+            async with asyncio.timeout(60):
+                while len(await list_confirmers(client, report.position)) < 6:
+                    await asyncio.sleep(0.5)
             await devnet.wait_for_slot(end_slot - 50)
             devnet.kill_validators([0, 1])
             follower = client.follow_packages(Cursor.create(devnet.network, [0]))
