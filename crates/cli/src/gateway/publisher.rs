@@ -1,6 +1,9 @@
 //! Publishes inputs: one submission for each distinct input, on the least busy core.
 
-use std::{collections::BTreeMap, convert::Infallible, future::pending, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap, convert::Infallible, future::pending, ops::Range, sync::Arc,
+    time::Duration,
+};
 
 use bytes::Bytes;
 use coreguard_client::{
@@ -16,7 +19,10 @@ use futures::{
 };
 use hyper::StatusCode;
 use parking_lot::Mutex;
-use tokio::{sync::OwnedSemaphorePermit, time::Instant};
+use tokio::{
+    sync::OwnedSemaphorePermit,
+    time::{Instant, timeout},
+};
 
 use super::{Failure, backlog::Backlog, commitment::Commitment, readiness::Readiness};
 
@@ -33,7 +39,21 @@ pub struct Publisher {
     /// Running and recently certified submissions, by their package hash on core 0 at slot 0.
     submissions: Mutex<BTreeMap<WorkPackageHash, Submission>>,
     /// The last package of each submission that failed although it may still be certified.
-    undecided_packages: Mutex<BTreeMap<WorkPackageHash, SentPackage>>,
+    undecided_packages: Mutex<BTreeMap<WorkPackageHash, UndecidedPackage>>,
+}
+
+struct UndecidedPackage {
+    package: SentPackage,
+    failure_time: Instant,
+}
+
+impl UndecidedPackage {
+    /// A clock that was set back must not prolong the signing window, so the monotonic clock limits it.
+    fn is_resumable(&self, parameters: &Parameters, slot: Slot) -> bool {
+        // The anchor may be the slot after that of the failure.
+        let max_age = parameters.slot_duration() * (parameters.window_slots() + 1);
+        self.failure_time.elapsed() < max_age && self.package.is_resumable(parameters, slot)
+    }
 }
 
 /// What is needed to sign a work again as the same package.
@@ -123,8 +143,10 @@ impl Publisher {
         );
         // Retention starts after the signing window, so until then a repeated put is owed no more.
         let window = self.client.parameters().get_signing_window(guarantee.anchor_slot());
+        let slots = guarantee.slot()..window.end;
         tokio::spawn(async move {
-            self.client.wait_for_slot(window.end).await;
+            let window_end = self.client.wait_for_slot(window.end);
+            wait_for_end_slot(self.client.parameters(), slots, window_end).await;
             self.submissions.lock().remove(&id);
         });
         Ok(Commitment { input_len, segments_root: guarantee.segments_root(), input_hash })
@@ -181,9 +203,13 @@ impl Publisher {
             };
             self.release_core(core);
             match result {
-                None | Some(Err(SubmitError::Expired(Cause::Refused(_) | Cause::NoAnswer))) => {}
+                None => {}
+                Some(Err(error)) if needs_new_anchor(&error) => {}
                 Some(Err(error @ (SubmitError::Timeout { .. } | SubmitError::Unknown { .. }))) => {
-                    let package = *last_package.lock();
+                    let failure_time = Instant::now();
+                    let package = last_package
+                        .lock()
+                        .map(|package| UndecidedPackage { package, failure_time });
                     self.undecided_packages.lock().extend(package.map(|package| (id, package)));
                     return Err(convert_error(error));
                 }
@@ -197,7 +223,7 @@ impl Publisher {
         let (parameters, slot) = (self.client.parameters(), self.client.get_current_slot());
         let mut packages = self.undecided_packages.lock();
         packages.retain(|_, package| package.is_resumable(parameters, slot));
-        packages.remove(&id)
+        packages.remove(&id).map(|undecided| undecided.package)
     }
 
     /// Returns once the signing window of `anchor_slot` has ended, unless `last_package` is guaranteed.
@@ -243,6 +269,26 @@ impl Publisher {
     }
 }
 
+/// Waits for the end of `slots`, whose first one has started. `end_by_clock` is late if the wall
+/// clock is behind or is set back, so the monotonic clock limits the wait.
+async fn wait_for_end_slot(
+    parameters: &Parameters,
+    slots: Range<Slot>,
+    end_by_clock: impl Future<Output = ()>,
+) {
+    let _ = timeout(parameters.slot_duration() * slots.len() as u32, end_by_clock).await;
+}
+
+/// A package's retention ends during its put if a slow clock has anchored it. The client has then
+/// followed the network's time.
+fn needs_new_anchor(error: &SubmitError) -> bool {
+    matches!(
+        error,
+        SubmitError::Expired(Cause::Refused(_) | Cause::NoAnswer)
+            | SubmitError::Unknown { cause: Cause::RetentionEnded, .. }
+    )
+}
+
 /// Keeps the first package that is guaranteed, and until then the last one that was sent.
 fn record_package(last_package: &mut Option<SentPackage>, event: &SubmitEvent<'_>) {
     let is_guaranteed = matches!(event.kind, EventKind::Guaranteed(_));
@@ -283,6 +329,36 @@ mod tests {
         // Guarantors may have admitted these.
         assert!(is_resumable(100, false) && is_resumable(101, false) && is_resumable(700, true));
         assert!(!is_resumable(100 - parameters.window_slots(), true));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn clock_that_is_set_back_does_not_prolong_a_result() {
+        let parameters = Parameters::new(6, Duration::ZERO);
+        let slot_duration = parameters.slot_duration();
+        for (clock_slots, expected_slots) in [(1, 1), (600, 3)] {
+            let (start_time, end) =
+                (Instant::now(), tokio::time::sleep(slot_duration * clock_slots));
+            wait_for_end_slot(&parameters, 100..103, end).await;
+            assert_eq!(start_time.elapsed(), slot_duration * expected_slots);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn clock_that_is_set_back_does_not_resume_an_old_package() {
+        let parameters = Parameters::new(6, Duration::ZERO);
+        let package = SentPackage { core: 0, anchor_slot: 700, is_guaranteed: true };
+        let undecided = UndecidedPackage { package, failure_time: Instant::now() };
+        tokio::time::advance(parameters.slot_duration() * parameters.window_slots()).await;
+        assert!(undecided.is_resumable(&parameters, 100));
+        tokio::time::advance(parameters.slot_duration()).await;
+        assert!(!undecided.is_resumable(&parameters, 100));
+    }
+
+    #[test]
+    fn clock_that_is_set_back_beyond_retention_does_not_fail_a_put() {
+        let create_error = |cause| SubmitError::Unknown { cause, guarantee: None };
+        assert!(needs_new_anchor(&create_error(Cause::RetentionEnded)));
+        assert!(!needs_new_anchor(&create_error(Cause::NotExcluded)));
     }
 
     #[test]
