@@ -1,9 +1,9 @@
 //! Collects a fresh availability certificate from the assurers (CE 206).
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use coreguard_network::TrafficClass;
-use coreguard_protocol::{Assurance, Certificate, EpochIndex, VerifiedGuarantee};
+use coreguard_protocol::{Assurance, Certificate, Epoch, EpochIndex, VerifiedGuarantee};
 use coreguard_request::{Decision, Fanout, call, gather::Failure, methods::GetAssurance};
 use coreguard_runtime::{Pool, run_blocking};
 use futures::FutureExt;
@@ -25,13 +25,15 @@ impl Recovery {
         let fetch = &Fetch::start(FetchOptions { source: Source::Shards, class, timeout });
         // A certificate for the previous epoch admits both the outgoing and the incoming keys.
         let first_epoch = self.get_guarantee_epoch(guarantee);
-        let last_epoch = self.get_latest_epoch()?.index().saturating_sub(1).max(first_epoch);
+        let latest = &*self.get_holder_epoch(guarantee)?;
+        let last_epoch = latest.index().saturating_sub(1).max(first_epoch);
         let mut epochs = self.list_handover_epochs(first_epoch, last_epoch);
         epochs.insert(last_epoch);
         let mut attempts = Vec::new();
         for epoch in epochs.into_iter().rev() {
-            attempts
-                .push(self.collect_assurances(guarantee, epoch, epoch < last_epoch, fetch).boxed());
+            let needs_successor = epoch < last_epoch;
+            let attempt = self.collect_assurances(guarantee, epoch, latest, needs_successor, fetch);
+            attempts.push(attempt.boxed());
         }
         let mut outcome = None;
         let add_result = |result: Result<Certificate, Error>| {
@@ -43,6 +45,17 @@ impl Recovery {
         };
         Fanout::new(attempts, 1).widen_every(HANDOVER_DELAY).run(add_result).boxed().await;
         outcome.unwrap_or(Err(Error::Unreachable))
+    }
+
+    /// Returns the epoch of the current holders. A local clock that is past the retention of
+    /// `guarantee` would give an invalid certificate, so the validators' time then decides.
+    fn get_holder_epoch(&self, guarantee: &VerifiedGuarantee) -> Result<Arc<Epoch>, Error> {
+        let (parameters, latest) = (self.parameters(), self.get_latest_epoch()?);
+        if !guarantee.is_expired(parameters, parameters.get_epoch_start(latest.index())) {
+            return Ok(latest);
+        }
+        let index = parameters.get_epoch_index(self.get_retention_slot()).min(latest.index());
+        self.inner.chain.get_epoch(index).ok_or(Error::UnknownEpoch(index))
     }
 
     /// Returns the epochs of `first_epoch..end_epoch` after which some index has another key.
@@ -65,15 +78,16 @@ impl Recovery {
     }
 
     /// Collects a certificate from the keys of `epoch` and the next one. With `needs_successor`, a
-    /// replaced key is asked only if the current holder of its index lists the report.
+    /// replaced key is asked only if the holder of its index in `latest` lists the report.
     async fn collect_assurances(
         &self,
         guarantee: &VerifiedGuarantee,
         epoch: EpochIndex,
+        latest: &Epoch,
         needs_successor: bool,
         fetch: &Fetch,
     ) -> Result<Certificate, Error> {
-        let (class, latest) = (TrafficClass::Reads, &*self.get_latest_epoch()?);
+        let class = TrafficClass::Reads;
         let request_assurance = |holder: Holder| async move {
             let (endpoint, report_hash) = (&self.inner.endpoint, guarantee.report_hash());
             let current = latest.get_validator(holder.validator).to_peer();

@@ -5,6 +5,7 @@ from contextlib import aclosing, suppress
 from functools import partial
 from typing import NamedTuple
 
+from .clock import fetch_confirmed_slot
 from .codec import decode_exact
 from .errors import InvalidDataError, UnavailableError
 from .listing import select_listed
@@ -26,7 +27,7 @@ class _Signer(NamedTuple):
 async def collect_receipt(peers: Peers, guarantee: Guarantee) -> Receipt:
     """Asks the current keys for a quorum, and then the keys around each earlier replacement."""
     first_epoch = peers.network.parameters.get_epoch(guarantee.slot)
-    current_epoch = max(await peers.fetch_current_epoch(), first_epoch)
+    current_epoch = max(await _fetch_holder_epoch(peers, guarantee.report), first_epoch)
     validators = peers.network.get_record(current_epoch).roster.validators
     try:
         signers = {each: _Signer(index) for index, each in enumerate(validators)}
@@ -49,6 +50,19 @@ async def collect_receipt(peers: Peers, guarantee: Guarantee) -> Receipt:
             with suppress(UnavailableError):
                 return await _collect_assurances(peers, guarantee, epoch, signers)
         raise
+
+
+async def _fetch_holder_epoch(peers: Peers, report: Report) -> int:
+    """Returns the epoch of the current holders. A local clock that is past the retention of
+    `report` would give an invalid certificate, so the validators' floors then decide."""
+    parameters, epoch = peers.network.parameters, await peers.fetch_current_epoch()
+    end_slot = parameters.get_retention_end_slot(report.anchor_slot)
+    if epoch <= parameters.get_epoch(end_slot - 1):
+        return epoch
+    confirmed_slot = await fetch_confirmed_slot(peers)
+    if confirmed_slot >= end_slot:
+        raise UnavailableError(f"the retention of the report ended in slot {end_slot}")
+    return await peers.fetch_latest_epoch(parameters.get_epoch(confirmed_slot))
 
 
 def _list_handover_epochs(network: Network, epochs: range) -> list[int]:

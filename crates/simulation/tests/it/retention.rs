@@ -178,6 +178,26 @@ fn fast_client_clock_hides_nothing_while_a_third_is_down() {
 }
 
 #[test]
+fn fast_client_clock_gets_the_receipt_of_a_retained_package() {
+    run_with(build_long_config(10_000), async |cluster| {
+        let package = prepare_small(cluster, 0);
+        let guarantee = certify(cluster, &package).await.guarantee().clone();
+        cluster.wait_slots(1).await;
+        cluster.set_clocks_ahead(JUMP_SLOTS);
+        cluster.hosts.iter().for_each(|host| host.set_clock_offset(0));
+        cluster.follow_host_time(0);
+        let client = cluster.create_client();
+        client.collect_receipt(&guarantee).await.unwrap();
+        cluster.wait_slots(LONG_RETENTION_SLOTS + 20).await;
+        let error = client.collect_receipt(&guarantee).await.unwrap_err();
+        assert!(
+            matches!(error, Error::Recovery(coreguard_recovery::Error::Expired { .. })),
+            "{error}"
+        );
+    });
+}
+
+#[test]
 fn validator_that_starts_after_the_retention_of_the_schedule_deletes_by_its_running_time() {
     run_with(ClusterConfig { epoch_count: 2, ..build_config() }, async |cluster| {
         let packages = [certify_small(cluster, 0).await];
