@@ -153,10 +153,13 @@ async fn run_authority(args: AuthorityArgs) -> Result<Report> {
 
 async fn preview_changes(args: AuthorityArgs) -> Result<Report> {
     let (planner, state_path) = (args.plan.load_planner()?, &args.plan.desired_state);
+    // A pipe can be read only once.
+    let (state_text, records_path) = (read_text(state_path)?, args.get_records_path());
     let preview = async |client: &Client| {
-        let changes = planner.preview_changes(client, &args.get_records_path(), state_path).await?;
+        let changes =
+            planner.preview_text_changes(client, &records_path, state_path, &state_text).await?;
         let parameters = client.parameters();
-        let rollups = DesiredState::parse_rollups(&read_text(state_path)?)?;
+        let rollups = DesiredState::parse_rollups(&state_text)?;
         let (mut text, mut rows) = (String::new(), Vec::new());
         for (first_epoch, change) in changes {
             let time =

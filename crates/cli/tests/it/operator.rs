@@ -1,7 +1,7 @@
 //! A network made by hand from secret keys, as an operator would make it.
 
 use std::{
-    io,
+    io::{self, Write},
     iter::repeat_with,
     net::{SocketAddr, TcpListener, UdpSocket},
     os::{
@@ -80,6 +80,12 @@ fn network_from_keygen_accepts_a_new_rollup_and_a_new_validator() {
         "{changes}"
     );
     assert!(changes.contains("to any packages and 100000 bytes per slot"), "{changes}");
+    let (reader, mut writer) = io::pipe().unwrap();
+    writer.write_all(&workspace.read_file("edited.toml")).unwrap();
+    drop(writer);
+    let mut preview_pipe = workspace.build_command(&dry_run.replace("desired.toml", "/dev/stdin"));
+    let output = preview_pipe.stdin(reader).output().unwrap();
+    assert!(String::from_utf8_lossy(&output.stdout).contains("authorize builder"), "{output:?}");
     assert_eq!(workspace.run_json(&dry_run)["changes"], json!([]));
     workspace.write_file("desired.toml", &desired_state);
 

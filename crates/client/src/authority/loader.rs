@@ -65,6 +65,8 @@ pub(super) struct Loader<'a> {
     is_schedule_fetched: bool,
     /// The text that was last loaded, and the epoch in which its names were resolved.
     loaded_version: Option<(String, u32)>,
+    /// The contents of a `path` that is not a regular file. A second read of a pipe is empty, or blocks.
+    piped_text: Option<String>,
     writer_detector: WriterDetector,
 }
 
@@ -77,6 +79,7 @@ impl<'a> Loader<'a> {
             resolver,
             is_schedule_fetched: false,
             loaded_version: None,
+            piped_text: None,
             writer_detector: WriterDetector::default(),
         }
     }
@@ -87,7 +90,7 @@ impl<'a> Loader<'a> {
             sleep(POLL_INTERVAL).await;
             self.writer_detector.read_events(self.path);
             let epoch = self.client.get_current_epoch_index();
-            let version = read_state_file(self.path).ok().map(|text| (text, epoch));
+            let version = self.read_text().ok().map(|text| (text, epoch));
             if version.is_some() && version == self.loaded_version {
                 continue;
             }
@@ -113,12 +116,12 @@ impl<'a> Loader<'a> {
         self.loaded_version = None;
         self.writer_detector.read_events(self.path);
         loop {
-            let (text, epoch) =
-                (read_state_file(self.path)?, self.client.get_current_epoch_index());
+            let (text, epoch) = (self.read_text()?, self.client.get_current_epoch_index());
             let settle_timer = sleep(SETTLE_DURATION);
             let target = self.load_text(&text).await?;
-            // A pipe can be read only once, and its end shows that the text is complete.
-            if self.path.metadata().is_ok_and(|metadata| !metadata.is_file()) {
+            // The end of a pipe shows that the text is complete.
+            if self.piped_text.is_some() {
+                self.loaded_version = Some((text, epoch));
                 return Ok(target);
             }
             if !target.is_reached(&self.client.schedule) {
@@ -129,11 +132,21 @@ impl<'a> Loader<'a> {
             {
                 return Err(AuthorityError::UnfinishedWrite(self.path.into()));
             }
-            if read_state_file(self.path)? == text {
+            if self.read_text()? == text {
                 self.loaded_version = Some((text, epoch));
                 return Ok(target);
             }
         }
+    }
+
+    fn read_text(&mut self) -> Result<String, AuthorityError> {
+        let is_stream = self.path.metadata().is_ok_and(|metadata| !metadata.is_file());
+        let text = match self.piped_text.take().filter(|_| is_stream) {
+            Some(text) => text,
+            None => read_state_file(self.path)?,
+        };
+        self.piped_text = is_stream.then(|| text.clone());
+        Ok(text)
     }
 
     /// Returns the target that `text` describes, checked against the validators' records.

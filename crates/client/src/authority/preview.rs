@@ -64,11 +64,23 @@ impl Planner {
         records_path: &Path,
         desired_state_path: &Path,
     ) -> Result<Vec<(EpochIndex, Change)>, AuthorityError> {
+        let text = read_state_file(desired_state_path)?;
+        self.preview_text_changes(client, records_path, desired_state_path, &text).await
+    }
+
+    /// As [`Self::preview_changes`], for the `text` that the caller has read from `desired_state_path`.
+    pub async fn preview_text_changes(
+        &self,
+        client: &Client,
+        records_path: &Path,
+        desired_state_path: &Path,
+        text: &str,
+    ) -> Result<Vec<(EpochIndex, Change)>, AuthorityError> {
         let (schedule, own_key) = (client.schedule(), self.seed.derive_signing_key().public());
         load_records(schedule, records_path)?;
         let mut loader =
             Loader::new(client.clone(), desired_state_path, own_key, create_system_resolver());
-        let mut target = loader.load_text(&read_state_file(desired_state_path)?).await?;
+        let mut target = loader.load_text(text).await?;
         let answers = client.pull_from_all(&target.roster).await;
         client.sync_clock_with_answers(&answers).await;
         let mut epoch = check_answers(client, own_key, &target, &answers)?;
