@@ -343,12 +343,17 @@ impl Authority {
 impl Client {
     /// As [`Self::sync_clock`], which reaches nobody if all validators of the local clock's epoch
     /// have been replaced. The time of a quorum of `answers` then selects the roster to ask.
+    ///
+    /// It also gives up an offset that the network has lost in an outage.
     async fn sync_clock_with_answers(&self, answers: &[Answer]) {
         let median_time = get_median_time(answers);
-        if count_indices(answers.iter(), self.parameters()) >= self.parameters().quorum()
-            && median_time > self.clock.now() + MAX_CLOCK_SKEW
-        {
+        let has_quorum =
+            count_indices(answers.iter(), self.parameters()) >= self.parameters().quorum();
+        let (time, has_offset) = (self.clock.now(), !self.clock.get_offset().is_zero());
+        if has_quorum && median_time > time + MAX_CLOCK_SKEW {
             self.follow_claimed_times(&[TokioClock::new(median_time)]).await;
+        } else if has_quorum && has_offset && median_time + MAX_CLOCK_SKEW < time {
+            self.confirm_clock_offset().await;
         } else {
             self.sync_clock().await;
         }

@@ -296,6 +296,33 @@ fn dry_run_follows_the_network_time() {
 }
 
 #[test]
+fn running_authority_signs_after_an_outage_has_removed_the_offset() {
+    run_with_operator(async |cluster, operator| {
+        let (client, records_path, state_path) = operator.prepare_process(cluster).await;
+        let mut authority =
+            Authority::open(client.clone(), operator.planner.clone(), records_path).unwrap();
+        let (status, epoch_slots) = (authority.watch_status(), cluster.parameters().epoch_slots);
+        let remove_offset = async {
+            for slot_count in [2 * epoch_slots, 0] {
+                cluster.set_clocks_ahead(slot_count);
+                cluster.wait_slots(2).await;
+            }
+            assert!(status.borrow().clock_offset > Duration::ZERO);
+            cluster.kill(cluster.list_hosts());
+            cluster.wait_slots(2 * epoch_slots + 2).await;
+            cluster.restart(cluster.list_hosts()).await;
+            cluster.follow_host_time(0);
+            cluster.wait_slots(4 * epoch_slots).await;
+            assert_eq!(status.borrow().publication_error, None);
+            assert_eq!(status.borrow().clock_offset, Duration::ZERO);
+            let end_epoch = cluster.get_host(0).get_status().unwrap().sync.schedule_end_epoch;
+            assert!(end_epoch > cluster.parameters().get_epoch_index(cluster.get_slot()));
+        };
+        run_beside(&mut authority, &state_path, remove_offset).await;
+    });
+}
+
+#[test]
 fn slow_authority_signs_after_all_validators_of_its_epoch_have_stopped() {
     run_with_operator(async |cluster, mut operator| {
         let successors = Vec::from_iter((0..6).map(|index| cluster.replace_validator(index, 1)));
@@ -629,6 +656,34 @@ fn desired_state_is_read_once_from_a_pipe() {
         authority.run_once(path.as_ref()).await.unwrap();
         assert_eq!(client.schedule().end_epoch(), 3);
     });
+}
+
+#[test]
+fn running_authority_keeps_the_desired_state_from_a_pipe() {
+    for starts_in_outage in [false, true] {
+        run_with_operator(async |cluster, mut operator| {
+            let (client, records_path, _) = operator.prepare_process(cluster).await;
+            let (reader, mut writer) = io::pipe().unwrap();
+            operator.state.rollups.clear();
+            writer.write_all(operator.state.to_toml().as_bytes()).unwrap();
+            drop(writer);
+            let path = format!("/dev/fd/{}", reader.as_raw_fd());
+            let mut authority =
+                Authority::open(client.clone(), operator.planner, records_path).unwrap();
+            let (status, epoch_slots) =
+                (authority.watch_status(), cluster.parameters().epoch_slots);
+            let stopped_hosts = 0..if starts_in_outage { 3 } else { 0 };
+            cluster.kill(stopped_hosts.clone());
+            let check_status = async {
+                cluster.wait_slots(epoch_slots).await;
+                cluster.restart(stopped_hosts).await;
+                cluster.wait_slots(2 * epoch_slots).await;
+                assert_eq!(status.borrow().desired_state_error, None);
+                assert_eq!(client.schedule().get_last_record().roster.authorizers[0], []);
+            };
+            run_beside(&mut authority, path.as_ref(), check_status).await;
+        });
+    }
 }
 
 #[test]
