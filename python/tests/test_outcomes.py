@@ -6,6 +6,7 @@ import subprocess
 import sys
 import time
 from dataclasses import replace
+from functools import partial
 from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
@@ -103,21 +104,14 @@ async def test_expiry_needs_a_quorum_of_seals_and_permits_a_new_anchor(rotating_
         assert hashes == [package.hash, receipt.report.package_hash]
 
 
-async def test_new_anchor_keeps_the_imports_of_an_iterator(rotating_devnet, tmp_path):
-    devnet = rotating_devnet
-    await devnet.wait_for_slot(get_settled_slot(devnet.network.parameters, 0))
+async def test_iterator_of_imports_is_refused_unread(rotating_devnet, tmp_path):
+    devnet, imports = rotating_devnet, iter([(bytes(32), 0)])
     async with Client(devnet.network) as client:
-        with Journal(tmp_path / "parent") as journal:
-            parent = await client.submit_resumable(devnet.key, 0, b"parent", journal)
-        imports = [(parent.report.segments_root, 0)]
-        package = devnet.build_package(0, b"importer", imports=imports, anchor_slot=0)
-        with Journal(tmp_path / "importer") as journal:
-            journal.append_entry(JournalEntry(0, 0, package.hash))
-            receipt = await client.submit_resumable(
-                devnet.key, 0, b"importer", journal, imports=iter(imports)
-            )
-    assert receipt.report.package_hash != package.hash
-    assert receipt.report.digests[0].import_count == 1
+        submit = partial(client.submit_resumable, devnet.key, 0, b"importer", timeout_secs=5)
+        with Journal(tmp_path / "journal") as journal:
+            with pytest.raises(TypeError, match="not an iterator"):
+                await submit(journal, imports=imports)  # type: ignore[arg-type]
+            assert (journal.entries, list(imports)) == ([], [(bytes(32), 0)])
 
 
 async def test_rate_limit_is_named_as_the_cause(rotating_devnet):

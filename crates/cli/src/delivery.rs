@@ -4,9 +4,13 @@
 
 use std::{
     collections::VecDeque,
-    io::Stdout,
+    fs::File,
+    io::{ErrorKind, Stdout},
     mem,
-    os::fd::AsFd,
+    os::{
+        fd::{AsFd, AsRawFd},
+        unix::fs::FileExt,
+    },
     thread,
     time::{Duration, Instant},
 };
@@ -15,7 +19,7 @@ use anyhow::{Context, Result, ensure};
 use rustix::{
     event::{PollFd, PollFlags, Timespec, poll},
     fs::{FileType, fdatasync, fstat},
-    io::ioctl_fionread,
+    io::{ioctl_fionread, write},
     ioctl::{Getter, Opcode, ioctl},
     net::{AddressFamily, sockopt::socket_domain},
 };
@@ -63,6 +67,9 @@ impl<Output: AsFd> Delivery<Output> {
             FileType::RegularFile => OutputKind::RegularFile,
             _ => OutputKind::Other,
         };
+        if output_kind == OutputKind::RegularFile {
+            terminate_last_line(&output).context("cannot end the last line of standard output")?;
+        }
         Ok(Self {
             file,
             output,
@@ -87,18 +94,26 @@ impl<Output: AsFd> Delivery<Output> {
         })
     }
 
-    /// Waits until the pipe can take `line_len` bytes at once, or is empty. An exit during a blocked
-    /// write would leave a part of the line. A socket must be empty.
+    /// Returns whether the pipe can take `line_len` bytes at once, or is empty. A socket must be empty.
+    fn has_capacity(&self, line_len: usize) -> Result<bool> {
+        Ok(match self.output_kind {
+            // A writable pipe has a free page.
+            OutputKind::Pipe if line_len <= MAX_ATOMIC_LEN => {
+                has_event(&self.output, PollFlags::OUT)?
+            }
+            OutputKind::Pipe => {
+                self.get_unread_len()? <= MIN_PIPE_CAPACITY.saturating_sub(line_len as u64)
+            }
+            OutputKind::UnixSocket => self.get_unread_len()? == 0,
+            OutputKind::RegularFile | OutputKind::Other => true,
+        })
+    }
+
+    /// Waits until a write of `line_len` bytes does not block. A blocked write would delay SIGINT and
+    /// SIGTERM, and an exit during it could leave a part of the line.
     pub async fn wait_for_capacity(&mut self, line_len: usize) -> Result<()> {
         let mut delay = Duration::from_millis(1);
-        let max_unread_len = match self.output_kind {
-            OutputKind::Pipe if line_len > MAX_ATOMIC_LEN => {
-                MIN_PIPE_CAPACITY.saturating_sub(line_len as u64)
-            }
-            OutputKind::UnixSocket if line_len > 0 => 0,
-            _ => return Ok(()),
-        };
-        while self.get_unread_len()? > max_unread_len && !is_stdout_closed(&self.output)? {
+        while line_len > 0 && !self.has_capacity(line_len)? && !is_stdout_closed(&self.output)? {
             tokio::time::sleep(delay).await;
             delay = POLL_INTERVAL.min(2 * delay);
             self.save_delivered()?;
@@ -166,13 +181,41 @@ fn has_queued_data(stdout: impl AsFd) -> Result<bool> {
 /// Returns whether standard output is a pipe without a reader, or a socket that its reader closed
 /// with unread data.
 fn is_stdout_closed(stdout: impl AsFd) -> Result<bool> {
-    let mut descriptors = [PollFd::new(&stdout, PollFlags::empty())];
+    has_event(stdout, PollFlags::ERR)
+}
+
+fn has_event(stdout: impl AsFd, event: PollFlags) -> Result<bool> {
+    let mut descriptors = [PollFd::new(&stdout, event)];
     poll(&mut descriptors, Some(&Timespec::default()))?;
-    Ok(descriptors[0].revents().contains(PollFlags::ERR))
+    Ok(descriptors[0].revents().contains(event))
+}
+
+/// Appends a newline if a full disk or a power loss has cut the last line of the regular file
+/// `stdout`. The cursor has not passed that line, and its repetition must not continue it.
+fn terminate_last_line(stdout: impl AsFd) -> Result<()> {
+    let Some(offset) = u64::try_from(fstat(&stdout)?.st_size)?.checked_sub(1) else {
+        return Ok(());
+    };
+    // Standard output is usually open only for writing.
+    let file = match File::open(format!("/proc/self/fd/{}", stdout.as_fd().as_raw_fd())) {
+        // A supervisor can open a file that this user may not read.
+        Err(error) if error.kind() == ErrorKind::PermissionDenied => return Ok(()),
+        result => result?,
+    };
+    let mut last_byte = [0];
+    file.read_exact_at(&mut last_byte, offset)?;
+    if last_byte != *b"\n" {
+        write(&stdout, b"\n")?;
+    }
+    Ok(())
 }
 
 #[cfg(test)]
 mod tests {
+    use std::io::Read;
+
+    use futures::FutureExt;
+
     use super::*;
 
     #[test]
@@ -180,10 +223,36 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join("cursor");
         // This is a regular file whose sync always fails.
-        let output = std::fs::File::open("/proc/self/status").unwrap();
+        let output = File::open("/proc/self/status").unwrap();
         let mut delivery = Delivery::new(CursorFile::open(&path).unwrap().0, output).unwrap();
         let result = delivery.add_cursor(100, "cursor".into());
         delivery.finish().unwrap();
         assert!(result.is_err() && !path.exists());
+    }
+
+    #[test]
+    fn incomplete_line_of_the_output_file_is_terminated() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("output");
+        for (contents, expected) in [("", ""), ("{}\n", "{}\n"), ("{}\n{", "{}\n{\n")] {
+            std::fs::write(&path, contents).unwrap();
+            let output = File::options().append(true).open(&path).unwrap();
+            let cursor_file = CursorFile::open(&directory.path().join("cursor")).unwrap().0;
+            Delivery::new(cursor_file, output).unwrap();
+            assert_eq!(std::fs::read_to_string(&path).unwrap(), expected);
+        }
+    }
+
+    #[tokio::test]
+    async fn short_line_waits_for_a_full_pipe_without_blocking() {
+        let directory = tempfile::tempdir().unwrap();
+        let cursor_file = CursorFile::open(&directory.path().join("cursor")).unwrap().0;
+        let (mut reader, writer) = std::io::pipe().unwrap();
+        rustix::io::ioctl_fionbio(&writer, true).unwrap();
+        while write(&writer, &[0; MAX_ATOMIC_LEN]).is_ok() {}
+        let mut delivery = Delivery::new(cursor_file, writer).unwrap();
+        assert!(delivery.wait_for_capacity(100).now_or_never().is_none());
+        reader.read_exact(&mut [0; MAX_ATOMIC_LEN]).unwrap();
+        delivery.wait_for_capacity(100).now_or_never().unwrap().unwrap();
     }
 }

@@ -1,12 +1,13 @@
 //! Asks all validators which guarantees they hold their shards of (CE 232, 243 and 251).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use coreguard_protocol::{
     ChainView, Epoch, PeerDetails, Slot, ValIndex, VerifiedGuarantee,
     messages::{HoldingsRequest, ListPosition, MAX_REQUESTED_POSITIONS},
 };
 use coreguard_request::methods::{CheckCertified, CheckShards, ConfirmHoldings};
+use futures::future::join_all;
 use tokio::{
     sync::watch,
     time::{Instant, sleep},
@@ -67,6 +68,36 @@ impl Client {
             results.extend(confirmed.iter().map(|position| (position.report_hash, Some(true))));
         }
         Ok(guarantees.iter().map(|guarantee| results[&guarantee.report_hash()]).collect())
+    }
+
+    /// Keeps the `positions` whose shards two thirds of the validators deny. It needs no guarantees,
+    /// so it also decides reports that liars have invented.
+    pub(crate) async fn select_denied(
+        &self,
+        positions: BTreeSet<ListPosition>,
+    ) -> Result<BTreeSet<ListPosition>, Error> {
+        let mut denied = BTreeSet::new();
+        for page in Vec::from_iter(positions).chunks(MAX_REQUESTED_POSITIONS).map(Vec::from) {
+            let epoch = self.fetch_epochs_since(page[0].anchor_slot).await?;
+            let ask = async |validator, peer| {
+                let mut holdings = self.fetch_holdings(peer, &page, None).await.ok_or(())?;
+                let predecessors = self.list_predecessors(&epoch, validator, page[0].anchor_slot);
+                let fetch = |predecessor| self.fetch_holdings(predecessor, &page, None);
+                for reply in join_all(predecessors.into_iter().map(fetch)).await {
+                    (holdings.iter_mut().zip(reply.into_iter().flatten()))
+                        .for_each(|(is_held, is_held_earlier)| *is_held |= is_held_earlier);
+                }
+                Ok::<_, ()>(holdings)
+            };
+            let deadline = Instant::now() + 2 * REQUEST_TIMEOUT;
+            let replies = self.recovery.ask_all(&epoch, MIN_STRAGGLER_WAIT, deadline, &ask);
+            let replies = Vec::from_iter(replies.await.into_iter().flatten().flatten());
+            for (index, &position) in page.iter().enumerate() {
+                let denial_count = replies.iter().filter(|holdings| !holdings[index]).count();
+                denied.extend((denial_count >= self.parameters().two_thirds()).then_some(position));
+            }
+        }
+        Ok(denied)
     }
 
     /// Keeps the `positions` of which more than a third of the validators have counted a quorum of holders.
@@ -153,10 +184,9 @@ impl Client {
         holdings: &mut [bool],
     ) {
         let Some(first_index) = holdings.iter().position(|is_held| !is_held) else { return };
-        let first_epoch = self.parameters().get_epoch_index(page[first_index].anchor_slot());
         let successor = epoch.get_validator(validator).to_peer();
-        let mut predecessors = self.schedule.get_holders(validator, first_epoch..epoch.index());
-        predecessors.retain(|holder| holder.to_peer().id != successor.id);
+        let predecessors =
+            self.list_predecessors(epoch, validator, page[first_index].anchor_slot());
         if predecessors.is_empty() {
             return;
         }
@@ -168,13 +198,30 @@ impl Client {
                 break;
             }
             let positions = Vec::from_iter(listed.iter().copied());
-            let reply = self.fetch_holdings(predecessor.to_peer(), &positions, None).await;
+            let reply = self.fetch_holdings(predecessor, &positions, None).await;
             for (position, is_held) in positions.iter().zip(reply.into_iter().flatten()) {
                 if is_held && let Ok(index) = page.binary_search_by_key(position, Into::into) {
                     holdings[index] = listed.remove(position);
                 }
             }
         }
+    }
+
+    /// Returns the other keys that have had index `validator` from `first_slot` until `epoch`.
+    fn list_predecessors(
+        &self,
+        epoch: &Epoch,
+        validator: ValIndex,
+        first_slot: Slot,
+    ) -> Vec<PeerDetails> {
+        let epochs = self.parameters().get_epoch_index(first_slot)..epoch.index();
+        let successor = epoch.get_validator(validator).to_peer();
+        let holders = self.schedule.get_holders(validator, epochs);
+        holders
+            .iter()
+            .map(|holder| holder.to_peer())
+            .filter(|peer| peer.id != successor.id)
+            .collect()
     }
 
     /// Returns whether `peer` holds each of `positions`, which `summary` describes.

@@ -1,7 +1,7 @@
 """The client: submission and reads, with failover between validators."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Coroutine, Sequence
+from collections.abc import Awaitable, Callable, Coroutine, Iterator, Sequence
 from contextlib import suppress
 from functools import partial, wraps
 from pathlib import Path
@@ -126,10 +126,11 @@ class Client:
         that one is rejected or has expired. Raises as `submit_package` does, and `ValueError` if
         `journal` was written for another `key`, `data`, `program` or `imports`.
         """
+        if isinstance(imports, Iterator):
+            # A second package, or a repeated call, would be signed without the imports.
+            raise TypeError("imports must be a sequence, not an iterator")
         self.network.parameters.check_core(core)
         deadline = _get_deadline(timeout_secs)
-        # An iterator would leave every package but the first without imports.
-        imports = tuple(imports)
 
         def sign_package(core: int, slot: int) -> Package:
             return build_package(

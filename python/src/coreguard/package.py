@@ -1,6 +1,6 @@
 """Builds work packages, and checks any package before it is sent."""
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from functools import partial
 from typing import NamedTuple, Self
@@ -75,7 +75,7 @@ class Import(NamedTuple):
         return self.source + encode_int(self.segment_index | flag, 2)
 
 
-Imports = Iterable[Import | tuple[bytes, int]]
+Imports = Sequence[Import | tuple[bytes, int]]
 
 
 @dataclass(frozen=True)

@@ -10,7 +10,10 @@ use anyhow::{Context, Result, ensure};
 use coreguard_client::{Client, Cursor, Follower, PackageFilter};
 use coreguard_protocol::{CoreIndex, Public, Slot, VerifiedGuarantee, hex::parse_hex};
 use coreguard_refine::BuiltinRefiner;
-use tokio::time::{sleep, timeout};
+use tokio::{
+    task::yield_now,
+    time::{sleep, timeout},
+};
 
 use super::audit::describe_audit;
 use crate::{
@@ -85,6 +88,8 @@ async fn print_packages(
                 }
             }
         };
+        // The futures of a backlog are all ready, so nothing else lets a signal end this loop.
+        yield_now().await;
         if let Some(delivery) = delivery {
             delivery.wait_for_capacity(line.len()).await?;
         }

@@ -73,8 +73,8 @@ pub struct Follower {
     clock_lead_slots: Slot,
     /// Listed guarantees that no quorum has confirmed yet.
     candidates: BTreeMap<ListPosition, VerifiedGuarantee>,
-    /// Unfinished positions that had no guarantee, or no shards on two thirds of the validators, when
-    /// they were last checked, with the slot of that check.
+    /// Unfinished positions that had no shards on two thirds of the validators when they were last
+    /// checked, with the slot of that check.
     uncertified: BTreeMap<ListPosition, Slot>,
     /// Whether a slot that does not close kept the last complete poll from reaching `settled_end`.
     has_unlisted_slots: bool,
@@ -411,7 +411,13 @@ impl Follower {
             let votes = tally.count_votes(anchor_slot);
             self.remove_excluded(anchor_slot, &votes);
             let SlotVotes { unlisted, listed, .. } = votes;
-            let is_closed = unlisted.is_excluded_by_quorum(parameters) || anchor_slot < expired_end;
+            let (is_expiring, actual) = (anchor_slot < expired_end, unlisted.count_all());
+            // A slot looks empty if its lists did not arrive. Two thirds include an honest holder.
+            let is_required = self.cursor.get_required_slot().is_some();
+            if is_expiring && is_required && actual < parameters.two_thirds() {
+                return Err(Error::TooFewAnswers { quorum, actual });
+            }
+            let is_closed = unlisted.is_excluded_by_quorum(parameters) || is_expiring;
             closed_end += Slot::from(closed_end == anchor_slot && is_closed);
             for (report_hash, votes) in listed {
                 let position = ListPosition { anchor_slot, report_hash };
@@ -423,7 +429,9 @@ impl Follower {
         }
         self.add_candidates(client.copy_sealed(&tally, attested.clone()).await?);
         self.drop_excluded(slot).await?;
-        let mut uncertified = self.restore_undecided(oldest_retained).await;
+        // A report that no lookup has found may be certified, since the lookup may have failed.
+        let missing = self.restore_undecided(oldest_retained).await;
+        let mut uncertified = client.select_denied(missing).boxed().await?;
         uncertified.extend(self.check_candidates(PollMode::Complete, Slot::MAX).await?);
         // Validators deny what has expired during this poll, so the earlier results stand for that.
         let end_slot = slot.saturating_add(client.get_current_slot().saturating_sub(local_slot));

@@ -15,7 +15,7 @@ use std::{
 use coreguard_client::{
     Client, ClientConfig, Cursor, Error, Follower, PackageBuilder, PackageFilter,
 };
-use coreguard_network::simulation::Link;
+use coreguard_network::{MessageContext, simulation::Link};
 use coreguard_protocol::{
     ChainView, Public, RootIdentifier, SegmentTreeRoot, Slot, WorkPackageHash, codec,
     messages::{ListPosition, ListResponse, MAX_LISTED_GUARANTEES, Seal, kind},
@@ -841,6 +841,75 @@ fn package_that_is_certified_and_expires_during_a_pause_is_an_error() {
             "{result:?}"
         );
     });
+}
+
+/// Makes every validator send an undecodable reply on the streams of `kinds`.
+fn corrupt_replies(cluster: &Cluster, kinds: &'static [u8]) {
+    for host in 0..cluster.parameters().validator_count {
+        cluster.get_host(host).behavior.lock().rewrite = Some(Box::new(|context, message| {
+            let is_corrupted = kinds.contains(&context.kind) && !context.is_initiator;
+            Some(if is_corrupted { vec![u8::MAX].into() } else { message })
+        }));
+    }
+}
+
+#[test]
+fn expiring_package_is_not_skipped_if_only_the_seals_arrive() {
+    let mut config = ClusterConfig::new(1, 6);
+    config.parameters.retention_slots = 60;
+    run_with(config, async |cluster| {
+        cluster.wait_slots(30).await;
+        let filter = create_cursor(cluster, None).filter().clone();
+        let cursor = Cursor::new(cluster.schedule.network(), filter, cluster.get_slot());
+        let mut follower = resume_from(cluster, &cursor);
+        assert_eq!(collect_hashes(cluster, &mut follower, 1).await, []);
+        let package = certify_small(cluster, 0).await;
+        let expiry_slot = cluster.parameters().get_expiry_slot(package.signed.anchor_slot);
+        cluster.wait_for_slot(expiry_slot - 7).await;
+
+        corrupt_replies(cluster, &[kind::GET_SLOT_LISTS, kind::LIST_GUARANTEES]);
+        let mut follower = resume_from(cluster, follower.cursor());
+        assert_eq!(collect_hashes(cluster, &mut follower, 1).await, []);
+        corrupt_replies(cluster, &[]);
+        assert_eq!(collect_hashes(cluster, &mut follower, 15).await, [package.hash()]);
+    });
+}
+
+#[test]
+fn waiting_package_expires_silently_only_if_its_shards_are_denied() {
+    for is_denied in [false, true] {
+        let mut config = ClusterConfig::new(1, 6);
+        config.parameters.retention_slots = 60;
+        run_with(config, async move |cluster| {
+            let package = certify_small(cluster, 0).await;
+            (0..2).for_each(|host| deny_shards(cluster, host));
+            cluster.wait_slots(30).await;
+            let mut follower = resume_from(cluster, &create_cursor(cluster, None));
+            assert_eq!(collect_hashes(cluster, &mut follower, 5).await, []);
+
+            // With the denials, these are the replies about a report that a liar has invented.
+            for host in 0..6 {
+                let rewrite = Box::new(move |context: &MessageContext, message| {
+                    Some(match context.kind {
+                        _ if context.is_initiator => message,
+                        kind::CHECK_SHARDS if is_denied => codec::encode(&vec![false]),
+                        kind::CHECK_SHARDS | kind::FIND_GUARANTEES => vec![u8::MAX].into(),
+                        _ => message,
+                    })
+                });
+                cluster.get_host(host).behavior.lock().rewrite = Some(rewrite);
+            }
+            let mut follower = resume_from(cluster, follower.cursor());
+            let expiry_slot = cluster.parameters().get_expiry_slot(package.signed.anchor_slot);
+            let slot_count = expiry_slot + 10 - cluster.get_slot();
+            let deadline = Instant::now() + cluster.parameters().slot_duration() * slot_count;
+            match timeout_at(deadline, follower.next_package()).await {
+                Ok(Err(Error::ExpiredCursor { next_cursor: Some(_), .. })) if !is_denied => {}
+                Err(_) if is_denied => {}
+                result => panic!("is_denied is {is_denied}, and the result is {result:?}"),
+            }
+        });
+    }
 }
 
 #[test]
