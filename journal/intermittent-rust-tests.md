@@ -17,6 +17,8 @@ A reviewer read the tests that use real time, threads, sockets or processes, and
 
 Each fault in the last column was injected, and failed its test. The four tests in virtual time keep their parameters, assertions and real files, and use simulated links in place of loopback. They passed 202 of 202 runs.
 
+With these changes, 32 threads and a load of 15 to 90, the integration tests of `cli` and `client` passed four of four runs, and those of `rpc` and `testbed` three of three. Those runs omitted `websocket_stays_open_during_a_slow_upload`, which is unchanged and takes 62 s. Two earlier runs, of `rpc` and `cli`, were ended after a disk stall of minutes.
+
 ## Tests that still need a host with spare CPUs
 
 Their schedules are real time by design, and they are unchanged.
