@@ -17,7 +17,7 @@ After `test_concurrent_reads_wait_before_they_send_requests` had failed in CI, a
 | `test_importer_follows_an_exporter_that_the_first_listing_of_its_core_has_missed`, `test_live_listing_has_an_exporter_that_its_first_lister_lacks` | The sole lister need not be in the importer's quorum. | They wait for all holders. So does the `receipt` fixture, which is now new in each module. |
 | `test_faulty_listers_hide_no_package` | After 0.25 s, a slow mock is sorted last or replaced by an honest lister, and the test requires that all three mocks are asked. | Hedging is off in this test. |
 | `test_new_follower_outlasts_the_expiry_of_what_it_has_returned_in_an_outage` | It assumed that validators have counted a quorum (CE 243) 38 slots after the anchor. They took 19 to 26. | It also waits for their confirmation. |
-| `test_a_core_stays_usable_after_all_its_guarantors_have_moved` | It gave restarted validators five slots to start. A devnet took 8 s on a busy disk. | Another client waits until two of them sign. |
+| `test_a_core_stays_usable_after_all_its_guarantors_have_moved` | It gave restarted validators five slots to start. A devnet took 8 s on a busy machine. | Another client waits until two of them sign. |
 
 ## The changed tests still fail when the client is broken
 
@@ -32,6 +32,16 @@ After `test_concurrent_reads_wait_before_they_send_requests` had failed in CI, a
 ## The replacement of the test of concurrent reads
 
 The reviewer did not write it. It is deterministic: no read proceeds until the expected number are active, and all reads of one call start in the same iteration of the event loop. It is stricter than the old test, since it checks each kind of read alone. It fails with 7 permits, with 9 permits, with one permit for a large read, and without the limit on `describe_package`.
+
+## Runs
+
+| Run | Result |
+|---|---|
+| All Python tests on 1 to 7 shared CPUs | 4 runs before the changes, 4 with only the new fixtures and 4 with all changes. All passed. |
+| The Python modules that use a devnet, except `test_reports.py`, on one CPU beside three busy loops | Each passed once or twice. |
+| The Python modules that use a devnet, with pauses | Each at least once, `test_outcomes.py` 6 times, and most of `test_client.py` 9 times. Only the test of shards after restarts failed. |
+| All dashboard tests on 1 to 7 shared CPUs | 8 runs, all passed. |
+| All dashboard tests with pauses | 18 of 19 passed. In the other, one validator that the test had paused kept running: the injected pauses end with SIGCONT. |
 
 ## What remains
 
