@@ -8,6 +8,6 @@ An independent tester of the clients and connectors found it, with `consumers/fu
 
 **Rejected.** Truncating the file could delete what another process has appended.
 
-**Limit.** It needs permission to read the file. Without that, `follow` runs as before.
+**Limit.** It needs `/proc`, and permission to read the file. Without those, `follow` runs as before. The first fix failed without `/proc`, as an independent tester of it showed with `polls/follow_fails_without_proc`. `output_file_without_a_path_is_accepted` covers that.
 
 **Test.** `incomplete_line_of_the_output_file_is_terminated`.

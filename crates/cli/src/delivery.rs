@@ -5,12 +5,16 @@
 use std::{
     collections::VecDeque,
     fs::File,
-    io::{ErrorKind, Stdout},
+    io::{
+        ErrorKind::{NotFound, PermissionDenied},
+        Stdout,
+    },
     mem,
     os::{
         fd::{AsFd, AsRawFd},
         unix::fs::FileExt,
     },
+    path::Path,
     thread,
     time::{Duration, Instant},
 };
@@ -68,7 +72,9 @@ impl<Output: AsFd> Delivery<Output> {
             _ => OutputKind::Other,
         };
         if output_kind == OutputKind::RegularFile {
-            terminate_last_line(&output).context("cannot end the last line of standard output")?;
+            let path = Path::new("/proc/self/fd").join(output.as_fd().as_raw_fd().to_string());
+            terminate_last_line(&output, &path)
+                .context("cannot end the last line of standard output")?;
         }
         Ok(Self {
             file,
@@ -191,15 +197,15 @@ fn has_event(stdout: impl AsFd, event: PollFlags) -> Result<bool> {
 }
 
 /// Appends a newline if a full disk or a power loss has cut the last line of the regular file
-/// `stdout`. The cursor has not passed that line, and its repetition must not continue it.
-fn terminate_last_line(stdout: impl AsFd) -> Result<()> {
+/// `stdout` at `path`. The cursor has not passed that line, and its repetition must not continue it.
+fn terminate_last_line(stdout: impl AsFd, path: &Path) -> Result<()> {
     let Some(offset) = u64::try_from(fstat(&stdout)?.st_size)?.checked_sub(1) else {
         return Ok(());
     };
     // Standard output is usually open only for writing.
-    let file = match File::open(format!("/proc/self/fd/{}", stdout.as_fd().as_raw_fd())) {
-        // A supervisor can open a file that this user may not read.
-        Err(error) if error.kind() == ErrorKind::PermissionDenied => return Ok(()),
+    let file = match File::open(path) {
+        // A supervisor can open a file that this user may not read, and a sandbox may lack /proc.
+        Err(error) if matches!(error.kind(), PermissionDenied | NotFound) => return Ok(()),
         result => result?,
     };
     let mut last_byte = [0];
@@ -241,6 +247,14 @@ mod tests {
             Delivery::new(cursor_file, output).unwrap();
             assert_eq!(std::fs::read_to_string(&path).unwrap(), expected);
         }
+    }
+
+    #[test]
+    fn output_file_without_a_path_is_accepted() {
+        let (directory, output) = (tempfile::tempdir().unwrap(), tempfile::tempfile().unwrap());
+        write(&output, b"{}\n").unwrap();
+        terminate_last_line(&output, &directory.path().join("missing")).unwrap();
+        assert_eq!(output.metadata().unwrap().len(), 3);
     }
 
     #[tokio::test]
