@@ -404,7 +404,7 @@ async def test_importer_follows_an_exporter_that_the_first_listing_of_its_core_h
 
     monkeypatch.setattr("coreguard.listing._request_page", request_page)
     listing = Listing(client._peers, [0, 1], positions.__contains__, is_complete=False)
-    batches = [batch async for batch, _ in listing.fetch_batches(range(slot, slot + 1), 0)]
+    batches = [batch async for batch, _ in listing.fetch_batches(range(slot, slot + 1))]
     assert [set(batch) for batch in batches] == [positions]
 
 
@@ -426,7 +426,7 @@ async def test_live_listing_has_an_exporter_that_its_first_lister_lacks(
 
     monkeypatch.setattr("coreguard.listing._request_page", request_page)
     listing = Listing(client._peers, [0], positions.__contains__, is_complete=False)
-    batches = [batch async for batch, _ in listing.fetch_batches(range(slot, slot + 1), 0)]
+    batches = [batch async for batch, _ in listing.fetch_batches(range(slot, slot + 1))]
     assert [set(batch) for batch in batches] == [positions]
 
 
@@ -629,7 +629,7 @@ async def test_lister_of_invented_reports_does_not_prolong_a_listing(
     listing = Listing(peers, [1], is_complete=False)
     slots = range(position.anchor_slot, position.anchor_slot + 1)
     async with asyncio.timeout(60):
-        listed = [each async for batch, _ in listing.fetch_batches(slots, 0) for each in batch]
+        listed = [each async for batch, _ in listing.fetch_batches(slots) for each in batch]
     assert position in listed
     assert listing._excluded_validators <= {liar}
     # One batch asks the lister, and again in the poll of two thirds.

@@ -133,11 +133,14 @@ class Follower:
                 cursor.boundary.anchor_slot, parameters.get_first_retained_slot(current_slot)
             )
             scope = range(start, end_slot)[: get_max_scope_slots(parameters, cursor.cores)]
-            closed = ClosedSlots(0, frozenset())
+            closed, first_sealed_slot = ClosedSlots(0, frozenset()), 0
             if confirmed_slot is not None:
                 with suppress(UnavailableError):
                     slots = skip_expiring_slots(parameters, scope, confirmed_slot)
                     closed = await fetch_closed_slots(self._peers, cursor.cores, slots)
+                    # Few listers suffice for the expiring slots only if none of them is required.
+                    if self._first_required_slot < slots.start:
+                        first_sealed_slot = slots.start
                 async for guarantee in self._resolve_undecided(confirmed_slot):
                     yield guarantee
             has_closed_scope = scope.stop <= closed.end_slot < end_slot
@@ -147,7 +150,9 @@ class Follower:
                     parameters, slots, current_slot
                 ).start
             self._first_waiting_slot = current_slot - get_settled_slot(parameters, 0)
-            async for guarantee in self._list_slots(slots, closed, is_complete=is_complete):
+            async for guarantee in self._list_slots(
+                slots, closed, first_sealed_slot, is_complete=is_complete
+            ):
                 yield guarantee
             if is_complete and not self._cursor.has_advanced:
                 # Without a quorum the boundary stays, but the expiry of these slots skips nothing.
@@ -155,13 +160,14 @@ class Follower:
             has_closed_scope &= self._cursor.boundary.anchor_slot >= scope.stop
 
     async def _list_slots(
-        self, slots: range, closed: ClosedSlots, *, is_complete: bool
+        self, slots: range, closed: ClosedSlots, first_sealed_slot: int, *, is_complete: bool
     ) -> AsyncIterator[Guarantee]:
         cursor, closed_end_slot = self._cursor, closed.end_slot
         listing = Listing(self._peers, cursor.cores, cursor.is_new, is_complete=is_complete)
         sealed_positions = sorted(closed.positions, reverse=True)
         deferred = DeferredImporters(self._peers, self._clock_lead_slots)
-        async for guarantees, end_slot in listing.fetch_batches(slots, closed_end_slot):
+        sealed_slots = range(first_sealed_slot, closed_end_slot)
+        async for guarantees, end_slot in listing.fetch_batches(slots, sealed_slots):
             # The caller may have paused since the previous batch for longer than retention.
             expired_slot = self._find_expired_slot(self._parameters.get_current_slot())
             if expired_slot is not None or (self._is_starting and self._cursor.has_advanced):
@@ -192,6 +198,8 @@ class Follower:
             raise ExpiredCursorError(expired_slot, self._cursor.skip_expired_reports(first_slot))
         if not self._cursor.has_advanced:
             self._first_required_slot = first_required_slot
+            # A later `from_slot` selects no expiring slot, so each of its packages is required.
+            self._is_starting &= self._cursor.boundary.anchor_slot <= first_required_slot
             cursor = self._cursor.advance_boundary(
                 self._parameters.get_first_retained_slot(confirmed_slot)
             )

@@ -70,7 +70,7 @@ async def list_packages(peers: Peers, core: int, slots: range) -> list[ListedPac
         packages = []
         with suppress(UnavailableError):
             known_slots = range(max(slots.start, first_slot), min(slots.stop, end_slot))
-            async for guarantees, _ in listing.fetch_batches(known_slots, 0):
+            async for guarantees, _ in listing.fetch_batches(known_slots):
                 packages += await _check_certified(peers, guarantees)
         raise IncompleteListingError(packages, error) from error
     return await _list_confirmed(peers, core, slots)
@@ -86,7 +86,7 @@ async def _check_certified(
 async def _list_confirmed(peers: Peers, core: int, slots: range) -> list[ListedPackage]:
     """Merges the seals of two thirds, as far as they reach, with the CE 208 pages."""
     parameters = peers.network.parameters
-    current_slot, sealed_end_slot, sealed = parameters.get_current_slot(), 0, set[Position]()
+    current_slot, sealed_slots, sealed = parameters.get_current_slot(), range(0), set[Position]()
     # The local clock alone must not skip any of `slots` as expired.
     may_be_expired = slots.start < parameters.get_first_retained_slot(current_slot)
     if may_be_expired:
@@ -94,21 +94,28 @@ async def _list_confirmed(peers: Peers, core: int, slots: range) -> list[ListedP
     with suppress(UnavailableError):
         if not may_be_expired:
             current_slot = await fetch_confirmed_slot(peers)
-        remaining_slots = skip_expiring_slots(parameters, slots, current_slot)
+        first_sealed_slot = max(slots.start, parameters.get_first_retained_slot(current_slot))
+        remaining_slots = range(first_sealed_slot, slots.stop)
+        later_slots = skip_expiring_slots(parameters, slots, current_slot)
         while scope := remaining_slots[: get_max_scope_slots(parameters, [core])]:
             closed = await fetch_closed_slots(peers, [core], scope, include_sealed=True)
-            sealed_end_slot, remaining_slots = closed.end_slot, remaining_slots[len(scope) :]
+            if closed.end_slot < min(scope.stop, later_slots.start):
+                # The seal of an expiring slot is missing, so those slots need synced pages.
+                first_sealed_slot, remaining_slots = later_slots.start, later_slots
+                continue
+            sealed_slots = range(first_sealed_slot, closed.end_slot)
+            remaining_slots = remaining_slots[len(scope) :]
             sealed |= closed.positions
-            if sealed_end_slot < scope.stop:
+            if closed.end_slot < scope.stop:
                 break
 
     packages: list[ListedPackage] = []
     async for part in _find_overtaken_ranges(peers, slots, current_slot):
         # The seal of an expired slot does not show whether its validator has compared that slot.
-        async for guarantees, _ in Listing(peers, [core]).fetch_batches(part, 0):
+        async for guarantees, _ in Listing(peers, [core]).fetch_batches(part):
             packages += await _check_certified(peers, guarantees)
     slots = range(max(slots.start, parameters.get_first_retained_slot(current_slot)), slots.stop)
-    async for guarantees, _ in Listing(peers, [core]).fetch_batches(slots, sealed_end_slot):
+    async for guarantees, _ in Listing(peers, [core]).fetch_batches(slots, sealed_slots):
         sealed.difference_update(guarantees)
         packages += await _check_certified(peers, guarantees)
     packages += await _check_certified(peers, await fetch_sealed_guarantees(peers, core, sealed))
@@ -359,15 +366,15 @@ class Listing:
         self._excluded_validators: set[Validator] = set()
 
     async def fetch_batches(
-        self, slots: range, sealed_end_slot: int
+        self, slots: range, sealed_slots: range = range(0)
     ) -> AsyncGenerator[tuple[dict[Position, Guarantee], int], None]:
         """Yields the guarantees of whole anchor slots, ascending, and the end of those slots.
 
-        The caller must complete the slots before `sealed_end_slot` from seals.
+        The caller must complete `sealed_slots` from seals.
         """
-        for part, lister_count in self._split_slots(slots, sealed_end_slot):
+        for part, lister_count in self._split_slots(slots, sealed_slots):
             # One unsure report of any core makes a page unsynced, which seals make up for.
-            needs_sync = part.stop > sealed_end_slot
+            needs_sync = part.start not in sealed_slots
             fetch_pages = partial(self._fetch_pages, part, needs_sync=needs_sync)
             guarantees: dict[Position, Guarantee] = {}
             last_position = None
@@ -381,16 +388,18 @@ class Listing:
                 if last_position is None:
                     break
 
-    def _split_slots(self, slots: range, sealed_end_slot: int) -> Iterator[tuple[range, int]]:
+    def _split_slots(self, slots: range, sealed_slots: range) -> Iterator[tuple[range, int]]:
         """Yields `slots` in ranges that CE 208 accepts, with their lister counts."""
         parameters = self._parameters
         # Two thirds include an honest holder of every certified report.
         count = parameters.quorum - 1 if self._is_complete else 1
-        sealed_count = max(0, sealed_end_slot - slots.start)
+        start_index = max(0, sealed_slots.start - slots.start)
+        end_index = max(start_index, sealed_slots.stop - slots.start)
         step = _MAX_SCANNED_ENTRIES // parameters.core_count
         for part, lister_count in [
-            (slots[:sealed_count], min(count, _MAX_SEALED_LISTER_COUNT)),
-            (slots[sealed_count:], count),
+            (slots[:start_index], count),
+            (slots[start_index:end_index], min(count, _MAX_SEALED_LISTER_COUNT)),
+            (slots[end_index:], count),
         ]:
             for offset in range(0, len(part), step):
                 yield part[offset : offset + step], lister_count
