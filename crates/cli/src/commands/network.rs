@@ -1,6 +1,10 @@
 //! `coreguard network`.
 
-use std::{net::SocketAddr, num::NonZeroU32, path::PathBuf};
+use std::{
+    net::SocketAddr,
+    num::NonZeroU32,
+    path::{Path, PathBuf},
+};
 
 use anyhow::{Context, Result, ensure};
 use coreguard_client::{
@@ -16,7 +20,7 @@ use serde_json::json;
 use crate::{
     authority_monitor::serve_status,
     http::bind_listener,
-    inputs::{NetworkArg, NetworkFileArg, ParameterArgs, load_seed, read_text},
+    inputs::{NetworkArg, NetworkFileArg, ParameterArgs, STANDARD_STREAM, load_seed, read_text},
     output::{Report, create_output, format_time, print_text},
     process::{run_interruptible, run_until_shutdown},
 };
@@ -129,8 +133,11 @@ async fn run_authority(args: AuthorityArgs) -> Result<Report> {
     if args.ignore_incomplete_successors {
         authority.ignore_incomplete_successors();
     }
+    // The authority opens the path itself, and reads a pipe only once.
+    let path = &args.plan.desired_state;
+    let state_path = if path == STANDARD_STREAM { Path::new("/dev/stdin") } else { path };
     if args.once {
-        authority.run_once(&args.plan.desired_state).await?;
+        authority.run_once(state_path).await?;
     } else {
         if let Some(address) = args.listen {
             let listener = bind_listener(address, "--listen").await?;
@@ -141,7 +148,7 @@ async fn run_authority(args: AuthorityArgs) -> Result<Report> {
                 authority.watch_status(),
             ));
         }
-        authority.run(&args.plan.desired_state).await?;
+        authority.run(state_path).await?;
         tracing::info!("the authority is handed over; run this command with the new key");
     }
     client.close().await;

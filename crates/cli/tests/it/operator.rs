@@ -98,6 +98,12 @@ fn network_from_keygen_accepts_a_new_rollup_and_a_new_validator() {
     let advanced =
         workspace.run_json(&format!("network authority --network network.json {plan} --once"));
     assert!(advanced["schedule_end_epoch"].as_u64().unwrap() > 9);
+    let (reader, mut writer) = io::pipe().unwrap();
+    writer.write_all(b"piped_field = 1").unwrap();
+    drop(writer);
+    let once = dry_run.replace("desired.toml", "-").replace("--dry-run", "--once");
+    let output = workspace.build_command(&once).stdin(reader).output().unwrap();
+    assert!(String::from_utf8_lossy(&output.stderr).contains("piped_field"), "{output:?}");
     workspace.assert_failure(&format!("{submit} --core 0"), 1, "not authorized");
     workspace.generate_file("large", 100_000);
     let submit_large = submit.replace("--file file", "--file large");
