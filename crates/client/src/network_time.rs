@@ -38,6 +38,13 @@ impl Client {
         if claims.is_empty() {
             claims = self.ask_for_readings(self.bootstrap_peers.to_vec(), SAMPLE_SIZE).await;
         }
+        if claims.is_empty() {
+            // A clock that is set back may select validators that have all been replaced.
+            let newest_epoch = self.schedule.get_latest_epoch(EpochIndex::MAX);
+            if newest_epoch.roster().validators != epoch.roster().validators {
+                claims = self.fetch_readings(&newest_epoch, SAMPLE_SIZE).await;
+            }
+        }
         claims.retain(|claim| self.is_floor_ahead(claim));
         let claims = Vec::from_iter(claims.iter().map(|claim| claim.floor));
         !claims.is_empty() && self.follow_claimed_times(&claims).await

@@ -41,6 +41,7 @@ mod schedule_conflicts;
 mod shard_relays;
 mod signing;
 mod silent_holders;
+mod slow_authority;
 mod slow_reads;
 mod slow_uploads;
 mod standard_streams;
