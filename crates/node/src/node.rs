@@ -124,7 +124,8 @@ impl Node {
                     &directory.signing_log,
                     network.parameters(),
                 );
-                let retention_clock = RetentionClock::load(&directory, &floor);
+                let retention_clock =
+                    RetentionClock::load(&directory, &floor, network.parameters());
                 let schedule_log = ScheduleLog::load(directory.files.clone(), network);
                 Ok::<_, StartError>((directory, floor, retention_clock, schedule_log))
             })

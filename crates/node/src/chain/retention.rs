@@ -51,19 +51,28 @@ impl RetentionClock {
     /// Without a stored value, `saved_floor` and the first confirmed time may both contain a jump. A mark
     /// at time zero then prevents deletion for one retention period, or until peers supply a time.
     /// It blocks on the disk.
-    pub fn load(directory: &DataDirectory, saved_floor: &SavedFloor) -> Self {
+    pub fn load(
+        directory: &DataDirectory,
+        saved_floor: &SavedFloor,
+        parameters: &Parameters,
+    ) -> Self {
         let saved = (directory.files.read_state(RETENTION_STATE))
             .inspect_err(|error| tracing::warn!(%error, "ignoring the stored running time"));
         // After a rollback, the stored value lacks the time that the earlier release has run.
         let saved = if saved_floor.is_of_earlier_release { Ok(None) } else { saved };
         // Missing files may be lost, so only a file that an earlier release wrote shows an upgrade.
-        let is_of_earlier_release = saved_floor.is_of_earlier_release
-            || (saved_floor.floor.is_zero() && directory.predates_seals());
+        // It must also give a time of that run, since the first confirmed time may contain a jump.
+        let (last_run_time, is_of_earlier_release) = if saved_floor.floor.is_zero() {
+            let slot = directory.load_slot_before_seals(parameters);
+            (slot.map_or(Duration::ZERO, |slot| parameters.get_slot_start(slot)), slot.is_some())
+        } else {
+            (saved_floor.floor, saved_floor.is_of_earlier_release)
+        };
         let may_be_upgraded =
             directory.has_records() && is_of_earlier_release && matches!(saved, Ok(None));
         saved.ok().flatten().and_then(|bytes| Self::decode(&bytes)).unwrap_or_else(|| {
             let running_time = Duration::ZERO;
-            let times = BTreeSet::from([Duration::ZERO, saved_floor.floor]).into_iter();
+            let times = BTreeSet::from([Duration::ZERO, last_run_time]).into_iter();
             let marks = times.map(|confirmed_time| Mark { running_time, confirmed_time }).collect();
             Self { running_time, marks, may_be_upgraded }
         })
@@ -111,7 +120,7 @@ impl RetentionClock {
     }
 
     /// Notes that peers have no running time either, as after an upgrade of all validators at once.
-    /// The earlier release has already deleted by the confirmed time.
+    /// The earlier release has already deleted by the time of the second mark.
     pub(super) fn confirm_upgrade(&mut self) {
         if std::mem::take(&mut self.may_be_upgraded) {
             self.marks.remove(0);

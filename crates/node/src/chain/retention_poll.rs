@@ -74,12 +74,18 @@ impl Peers {
         }
         let parameters = self.chain.parameters();
         let has_own_time = own_time >= parameters.get_slot_start(0);
+        // An earlier release deletes by the confirmed time. That may contain a jump, so a directory
+        // that shows when such a release last ran on it continues from there.
+        let earlier_release_time = {
+            let clock = self.chain.retention_clock.lock();
+            let may_be_upgraded = clock.get_stated_time().is_none();
+            clock.get_upgraded_time().filter(|_| may_be_upgraded).unwrap_or(confirmed_time)
+        };
         let peers = Vec::from_iter(self.sample(&mut self.chain.create_rng("retention")));
         let requests = peers.into_iter().map(|peer| async move {
             match self.call::<GetRetentionTime>(&peer, &()).await {
-                // An earlier release deletes by the confirmed time.
                 Err(error) if error.0.reason == Reason::Unsupported && !has_own_time => {
-                    Some(Some(confirmed_time))
+                    Some(Some(earlier_release_time))
                 }
                 reply => Some(reply.ok()?.map(Duration::from_millis)),
             }

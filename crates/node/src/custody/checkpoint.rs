@@ -7,7 +7,7 @@
 use std::{collections::BTreeSet, ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use coreguard_protocol::{Slot, Statement, codec, messages::ListPosition};
+use coreguard_protocol::{Parameters, Slot, Statement, codec, messages::ListPosition};
 use coreguard_runtime::{Pool, run_blocking};
 use coreguard_store::{Error, Store};
 use tokio::time::{Instant, sleep};
@@ -23,17 +23,22 @@ use crate::request::RequestError;
 const CHECKPOINT_STATE: &str = "checkpoint";
 /// Each slot is checked once, so the sample must not miss a report that half of the validators hold.
 const CHECK_SAMPLE_SIZE: usize = 32;
+/// Releases without seals kept [`SETTLED_END_STATE`] at least a signing window and this many slots
+/// behind the confirmed slot.
+const LEGACY_SETTLE_DELAY_SLOTS: Slot = 7;
 
 type Positions = BTreeSet<ListPosition>;
 /// The content of [`CLOSURE_STATE`], `unswept_start`, and the store's checkpoint.
 type Checkpoint = ((Slot, Positions, Positions), Option<Slot>, Bytes);
 
 impl DataDirectory {
-    /// Returns whether only releases without seals, which also saved no time floor, have left their
-    /// state here. It blocks on the disk.
-    pub fn predates_seals(&self) -> bool {
+    /// Returns a slot that the last run has reached, if only releases without seals, which also saved
+    /// no time floor, have left their state here. It blocks on the disk.
+    pub fn load_slot_before_seals(&self, parameters: &Parameters) -> Option<Slot> {
         let is_missing = |name| matches!(self.files.read_state(name), Ok(None));
-        !is_missing(SETTLED_END_STATE) && is_missing(CLOSURE_STATE) && is_missing(CHECKPOINT_STATE)
+        let settled_end = load_state::<Slot>(&self.files, SETTLED_END_STATE)
+            .filter(|_| is_missing(CLOSURE_STATE) && is_missing(CHECKPOINT_STATE))?;
+        Some(settled_end.saturating_add(parameters.window_slots() + LEGACY_SETTLE_DELAY_SLOTS))
     }
 }
 

@@ -54,4 +54,5 @@ mod sync;
 mod takeovers;
 mod threads;
 mod tickets;
+mod upgrades;
 mod withdrawal;

@@ -6,7 +6,7 @@ use std::{path::Path, sync::Arc};
 
 use coreguard_client::{Cursor, Error, Follower, PackageFilter, Source};
 use coreguard_protocol::{
-    Slot, WorkPackageHash, codec,
+    SCATTER_SLOTS, Slot, WorkPackageHash, codec,
     messages::{
         GuaranteeKey, HandoverReply, HandoverStatement, ListPosition, ListRequest, ListResponse,
         SegmentsRequest, ShardRequest, kind,
@@ -819,18 +819,23 @@ fn restart_before_an_upgrade_is_confirmed_does_not_delay_deletion() {
 
 #[test]
 fn upgrade_from_a_release_without_a_floor_does_not_delay_deletion() {
-    run_with(build_long_config(10_000), async |cluster| {
-        let packages = [certify_small(cluster, 0).await];
-        cluster.wait_slots(LONG_RETENTION_SLOTS).await;
-        cluster.kill(cluster.list_hosts());
-        cluster.wait_slots(1).await;
-        remove_state_files(cluster, &[""]);
-        write_settled_ends(cluster, LONG_RETENTION_SLOTS - 32);
-        cluster.restart(cluster.list_hosts()).await;
-        assert!(cluster.has_shards(0, &packages));
-        cluster.wait_slots(29).await;
-        assert!((0..6).all(|host| !cluster.has_shards(host, &packages)));
-    });
+    // The slots since the cursor's last save look like a clock jump, so they delay deletion.
+    for unsaved_slots in [0, 21] {
+        run_with(build_long_config(10_000), async |cluster| {
+            let packages = [certify_small(cluster, 0).await];
+            cluster.wait_slots(LONG_RETENTION_SLOTS).await;
+            let settle_delay = cluster.parameters().window_slots() + SCATTER_SLOTS + 1;
+            let settled_end = cluster.get_slot() - settle_delay - unsaved_slots;
+            cluster.kill(cluster.list_hosts());
+            cluster.wait_slots(1).await;
+            remove_state_files(cluster, &[""]);
+            write_settled_ends(cluster, settled_end);
+            cluster.restart(cluster.list_hosts()).await;
+            assert!(cluster.has_shards(0, &packages));
+            cluster.wait_slots(18 + unsaved_slots).await;
+            assert!((0..6).all(|host| !cluster.has_shards(host, &packages)), "{unsaved_slots}");
+        });
+    }
 }
 
 #[test]
