@@ -153,3 +153,23 @@ A tester who wrote none of the changes of 44ca964 read them without running them
 `test_concurrent_reads_wait_before_they_send_requests` failed in CI with a peak of 6 reads, where it required 8. A bundle read takes three of the eight permits. If the last one is slow, the small reads share the other five, and the peak is six. The client was right. A delay of 8 s in the tenth bundle's check makes the old test fail, and a slow event loop alone does not.
 
 The replacement holds each read until the expected number are active, and requires the exact peak for each of the five methods. The mixed workload remains, with its results and a peak of at most 8. It passes with that delay. It fails with 7 or 9 permits, with one permit for a large read, and without the limit on small reads.
+
+## Changes after 7ffcbd2
+
+A tester who wrote none of these changes read them, up to the commit "Continue an upgraded retention clock from the earlier release's last run". Changes that are not listed only follow an interface, share a helper or add assertions.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `upgrade_from_a_release_without_a_floor_does_not_delay_deletion` | It allows 39 slots instead of 29 for the same cursor, and 18 in a new case with a fresh one. | Weaker by 10 slots, with need. The disks prove only slot 133, so the old limit left no slot for the deletion delay. Both cases must now delete by the same proven slot. |
+| The two flood tests of `crates/rpc` | They repeat the flood until a refusal is `RateLimited`. | As strict for retry times and metrics. They no longer show that one burst reaches the limit, which the simulation's `overload/capacity.rs` does. |
+| `package_sent_after_its_slot_is_late_on_the_dashboard_and_in_metrics` | It waits for a past slot with empty cells. | Stricter, since no slot is exempt |
+| Four tests of `crates/client` | Virtual time and simulated links | As strict. They no longer cover a restart on a real socket, which `statuses.rs` does. |
+| `list.rs`, and two tests of `statuses.rs` | Ports stay reserved. | As strict |
+| `certified_reports_of_a_dropped_record_fail_no_read` | It requires that the certified package is listed, followed and found. | Stricter, and still an expected failure at the listing. Uncertified reports keep their assertions. |
+| The two scripts of `checks/bugs/seeds` | Deterministic simulation tests replace them. | As strict for the causes. The open one is an expected failure, and in the README. |
+| `test_concurrent_reads_wait_before_they_send_requests` | Exact peaks for each method, and at most 8 for the mix | Stricter |
+| Python's fixtures, `wait_for_all_holders` and the waits for signers and confirmers | They wait for a precondition, with a timeout. | As strict. All assertions remain. |
+| `test_faulty_listers_hide_no_package` | Hedging is off. | As strict. No honest lister can replace a slow mock. |
+| The dashboard's `page.js` | Port 10080 is no longer allowed. | As strict. A devnet no longer selects it. |
+
+The added tests use virtual time, mocks with a manual clock, or files and pipes without a deadline. None asserts a real duration. On four CPUs of a busy host, the four client tests passed 151 of 151 runs, and the five RPC tests 24 of 24. Thirteen changed or added Python cases passed in one run.
