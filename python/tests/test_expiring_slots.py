@@ -88,6 +88,7 @@ def peers(monkeypatch: pytest.MonkeyPatch) -> MockPeers:
         "listing.fetch_confirmed_validators": range(PARAMETERS.validator_count),
         "listing._fetch_listed": guarantees,
         "follower.check_repetitions": {},
+        "follower.fetch_guarantee": guarantees[POSITION],
     }.items():
         monkeypatch.setattr(f"coreguard.{name}", AsyncMock(return_value=result))
     monkeypatch.setattr(Follower, "_prepare_slot", AsyncMock(side_effect=lambda found, _: found))
@@ -127,6 +128,12 @@ async def test_listing_needs_no_synced_page_of_an_expiring_slot_with_seals(peers
     peers.lacking_count, peers.has_expiring_seals = PARAMETERS.max_faulty_count + 1, True
     listed = await list_packages(peers, 0, range(POSITION.anchor_slot, peers.current_slot))
     assert [each.guarantee.report.position for each in listed] == [POSITION]
+
+
+async def test_follower_needs_no_synced_page_of_an_expiring_slot_with_seals(peers: Any) -> None:
+    peers.lacking_count, peers.has_expiring_seals = PARAMETERS.max_faulty_count + 1, True
+    follower = create_follower(peers, POSITION.anchor_slot, has_advanced=True)
+    assert [*await run_pass(follower), *await run_pass(follower)] == [POSITION]
 
 
 async def test_expiring_slots_without_seals_need_synced_pages_of_two_thirds(peers: Any) -> None:

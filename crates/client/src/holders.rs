@@ -1,6 +1,9 @@
 //! Asks all validators which guarantees they hold their shards of (CE 232, 243 and 251).
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    convert::identity,
+};
 
 use coreguard_protocol::{
     ChainView, Epoch, PeerDetails, Slot, ValIndex, VerifiedGuarantee,
@@ -80,18 +83,22 @@ impl Client {
         for page in Vec::from_iter(positions).chunks(MAX_REQUESTED_POSITIONS).map(Vec::from) {
             let epoch = self.fetch_epochs_since(page[0].anchor_slot).await?;
             let ask = async |validator, peer| {
-                let mut holdings = self.fetch_holdings(peer, &page, None).await.ok_or(())?;
+                let mut holdings = self.fetch_holdings(peer, &page, None).await.ok_or(None)?;
                 let predecessors = self.list_predecessors(&epoch, validator, page[0].anchor_slot);
                 let fetch = |predecessor| self.fetch_holdings(predecessor, &page, None);
                 for reply in join_all(predecessors.into_iter().map(fetch)).await {
                     (holdings.iter_mut().zip(reply.into_iter().flatten()))
                         .for_each(|(is_held, is_held_earlier)| *is_held |= is_held_earlier);
                 }
-                Ok::<_, ()>(holdings)
+                // The wait for stragglers starts after two thirds of successes, so a liar's claim
+                // must not count as one.
+                if holdings.contains(&true) { Err(Some(holdings)) } else { Ok(holdings) }
             };
             let deadline = Instant::now() + 2 * REQUEST_TIMEOUT;
             let replies = self.recovery.ask_all(&epoch, MIN_STRAGGLER_WAIT, deadline, &ask);
-            let replies = Vec::from_iter(replies.await.into_iter().flatten().flatten());
+            let replies = replies.await.into_iter().flatten();
+            let replies =
+                Vec::from_iter(replies.filter_map(|reply| reply.map_or_else(identity, Some)));
             for (index, &position) in page.iter().enumerate() {
                 let denial_count = replies.iter().filter(|holdings| !holdings[index]).count();
                 denied.extend((denial_count >= self.parameters().two_thirds()).then_some(position));

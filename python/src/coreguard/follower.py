@@ -136,11 +136,7 @@ class Follower:
             closed, first_sealed_slot = ClosedSlots(0, frozenset()), 0
             if confirmed_slot is not None:
                 with suppress(UnavailableError):
-                    slots = skip_expiring_slots(parameters, scope, confirmed_slot)
-                    closed = await fetch_closed_slots(self._peers, cursor.cores, slots)
-                    # Few listers suffice for the expiring slots only if none of them is required.
-                    if self._first_required_slot < slots.start:
-                        first_sealed_slot = slots.start
+                    closed, first_sealed_slot = await self._fetch_seals(scope, confirmed_slot)
                 async for guarantee in self._resolve_undecided(confirmed_slot):
                     yield guarantee
             has_closed_scope = scope.stop <= closed.end_slot < end_slot
@@ -158,6 +154,18 @@ class Follower:
                 # Without a quorum the boundary stays, but the expiry of these slots skips nothing.
                 self._first_required_slot = max(self._first_required_slot, self._first_waiting_slot)
             has_closed_scope &= self._cursor.boundary.anchor_slot >= scope.stop
+
+    async def _fetch_seals(self, scope: range, confirmed_slot: int) -> tuple[ClosedSlots, int]:
+        """Returns the closed slots of `scope`, and the first slot for which few listers suffice."""
+        peers, cores = self._peers, self._cursor.cores
+        later_slots = skip_expiring_slots(self._parameters, scope, confirmed_slot)
+        if max(self._first_required_slot, scope.start) >= later_slots.start:
+            return await fetch_closed_slots(peers, cores, later_slots), 0
+        # Without their seals, expiring slots need synced pages, which one unsure report prevents.
+        closed = await fetch_closed_slots(peers, cores, scope)
+        if closed.end_slot >= min(scope.stop, later_slots.start):
+            return closed, 0
+        return await fetch_closed_slots(peers, cores, later_slots), later_slots.start
 
     async def _list_slots(
         self, slots: range, closed: ClosedSlots, first_sealed_slot: int, *, is_complete: bool

@@ -877,7 +877,7 @@ fn expiring_package_is_not_skipped_if_only_the_seals_arrive() {
 
 #[test]
 fn waiting_package_expires_silently_only_if_its_shards_are_denied() {
-    for is_denied in [false, true] {
+    for (is_denied, has_liar) in [(false, false), (true, false), (true, true)] {
         let mut config = ClusterConfig::new(1, 6);
         config.parameters.retention_slots = 60;
         run_with(config, async move |cluster| {
@@ -892,12 +892,21 @@ fn waiting_package_expires_silently_only_if_its_shards_are_denied() {
                 let rewrite = Box::new(move |context: &MessageContext, message| {
                     Some(match context.kind {
                         _ if context.is_initiator => message,
-                        kind::CHECK_SHARDS if is_denied => codec::encode(&vec![false]),
+                        kind::CHECK_SHARDS if is_denied => {
+                            codec::encode(&vec![has_liar && host == 0])
+                        }
                         kind::CHECK_SHARDS | kind::FIND_GUARANTEES => vec![u8::MAX].into(),
                         _ => message,
                     })
                 });
                 cluster.get_host(host).behavior.lock().rewrite = Some(rewrite);
+            }
+            if has_liar {
+                // Two thirds of denials need the slow validator.
+                cluster.kill([1]);
+                cluster
+                    .network
+                    .set_link(2, Link { delay: Duration::from_millis(900), ..cluster.link });
             }
             let mut follower = resume_from(cluster, follower.cursor());
             let expiry_slot = cluster.parameters().get_expiry_slot(package.signed.anchor_slot);
@@ -906,7 +915,9 @@ fn waiting_package_expires_silently_only_if_its_shards_are_denied() {
             match timeout_at(deadline, follower.next_package()).await {
                 Ok(Err(Error::ExpiredCursor { next_cursor: Some(_), .. })) if !is_denied => {}
                 Err(_) if is_denied => {}
-                result => panic!("is_denied is {is_denied}, and the result is {result:?}"),
+                result => {
+                    panic!("is_denied: {is_denied}, has_liar: {has_liar}, result: {result:?}")
+                }
             }
         });
     }
