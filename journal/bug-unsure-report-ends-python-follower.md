@@ -4,6 +4,6 @@ An independent tester of the fix in `bug-python-omits-expiring-package.md` found
 
 **Cause.** Those slots needed synced pages, and one unsure report of any core makes a page unsynced.
 
-**Fix.** A follower that requires those slots first reads their seals, as `list_packages` does. It needs synced pages only if a quorum of those seals is missing, which costs one more poll.
+**Fix.** A follower that requires those slots first reads their seals, as `list_packages` does. It needs synced pages only if it lacks those seals of two thirds, which costs one more poll.
 
 **Test.** `test_follower_needs_no_synced_page_of_an_expiring_slot_with_seals`.

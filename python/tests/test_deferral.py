@@ -42,9 +42,9 @@ async def test_importer_waits_until_its_exporter_is_certified_or_its_slot_is_set
     uncertified = {exporter.position}
 
     async def count_scattered(
-        peers: Peers, positions: list[Position]
+        peers: Peers, positions: list[Position], **options: bool
     ) -> dict[Position, HolderCount]:
-        counts = await count_holders(peers, positions)
+        counts = await count_holders(peers, positions, **options)
         return counts | dict.fromkeys(uncertified & counts.keys(), HolderCount(2, 2))
 
     def create_listing(

@@ -1,5 +1,6 @@
 """Listings and followers at the end of retention, with mock validators and a manual clock."""
 
+import asyncio
 from collections.abc import AsyncIterator, Sequence
 from dataclasses import replace
 from typing import Any
@@ -10,7 +11,7 @@ import pytest
 from coreguard import Cursor, ExpiredCursorError, UnavailableError
 from coreguard.codec import encode_list
 from coreguard.follower import Follower
-from coreguard.listing import HolderCount, list_packages
+from coreguard.listing import HolderCount, count_holders, list_packages
 from coreguard.network import Parameters
 from coreguard.report import Position
 from coreguard.seals import ClosedSlots
@@ -72,7 +73,9 @@ def peers(monkeypatch: pytest.MonkeyPatch) -> MockPeers:
     peers = MockPeers()
     report = MagicMock(position=POSITION, anchor_slot=POSITION.anchor_slot, core=0, digests=[])
 
-    async def count_holders(_: Any, positions: Sequence[Position]) -> dict[Position, HolderCount]:
+    async def count_holders(
+        _: Any, positions: Sequence[Position], **__: bool
+    ) -> dict[Position, HolderCount]:
         return dict.fromkeys(positions, HolderCount(PARAMETERS.quorum, PARAMETERS.quorum))
 
     monkeypatch.setattr("coreguard.network.get_time_ms", lambda: peers.current_slot * 1000)
@@ -134,6 +137,52 @@ async def test_follower_needs_no_synced_page_of_an_expiring_slot_with_seals(peer
     peers.lacking_count, peers.has_expiring_seals = PARAMETERS.max_faulty_count + 1, True
     follower = create_follower(peers, POSITION.anchor_slot, has_advanced=True)
     assert [*await run_pass(follower), *await run_pass(follower)] == [POSITION]
+
+
+async def test_expiring_report_that_two_thirds_lack_does_not_enter_the_cursor(
+    peers: Any, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    invented = Position(POSITION.anchor_slot, b"\2" * 32)
+
+    async def fetch_seals(_: Any, __: Any, slots: range, include_sealed: bool = False) -> Any:
+        # With one liar and one validator down, only two thirds exclude it.
+        closed = await peers.fetch_closed_slots(_, __, slots)
+        is_listed = invented.anchor_slot in slots and not include_sealed
+        return replace(closed, positions=closed.positions | ({invented} if is_listed else set()))
+
+    monkeypatch.setattr("coreguard.follower.fetch_closed_slots", fetch_seals)
+    peers.has_expiring_seals = True
+    follower = create_follower(peers, POSITION.anchor_slot, has_advanced=True)
+    assert await run_pass(follower) == [POSITION]
+    assert invented not in follower.cursor.undecided
+
+
+@pytest.mark.parametrize("max_holder_count", [0, PARAMETERS.validator_count])
+async def test_one_pass_drops_several_expiring_reports_of_another_core(
+    peers: Any, monkeypatch: pytest.MonkeyPatch, max_holder_count: int
+) -> None:
+    positions = [Position(POSITION.anchor_slot, bytes([index]) * 32) for index in range(2, 8)]
+    counts = dict.fromkeys(positions, HolderCount(0, max_holder_count))
+    monkeypatch.setattr("coreguard.follower.count_holders", AsyncMock(return_value=counts))
+    guarantee = MagicMock(report=MagicMock(core=1))
+    monkeypatch.setattr("coreguard.follower.fetch_guarantee", AsyncMock(return_value=guarantee))
+    cursor = create_follower(peers, POSITION.anchor_slot + 1, has_advanced=True).cursor
+    follower = Follower(peers, replace(cursor, undecided=frozenset(positions)))
+    assert await run_pass(follower) == []
+    assert not follower.cursor.undecided
+
+
+async def test_count_waits_for_a_late_denial(peers: Any, monkeypatch: pytest.MonkeyPatch) -> None:
+    async def poll_flags(*_: Any) -> AsyncIterator[list[bool]]:
+        yield [True]
+        for _index in range(PARAMETERS.quorum - 1):
+            await asyncio.sleep(0)
+            yield [False]
+
+    monkeypatch.setattr("coreguard.listing._STRAGGLER_TIMEOUT_SECS", 0)
+    peers.fetch_holders, peers.poll_pooled = AsyncMock(return_value=[]), poll_flags
+    counts = await count_holders(peers, [POSITION], needs_denials=True)
+    assert counts[POSITION].decide_certified(PARAMETERS) is False
 
 
 async def test_expiring_slots_without_seals_need_synced_pages_of_two_thirds(peers: Any) -> None:

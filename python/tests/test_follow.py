@@ -559,7 +559,7 @@ async def test_importer_follows_its_exporter_if_it_restores_the_state_of_a_delet
 
 
 async def test_unconfirmed_report_of_another_core_leaves_the_cursor(devnet, client, receipt):
-    async def count_unknown(_, positions):
+    async def count_unknown(_, positions, **__):
         return {position: HolderCount(4, 6) for position in positions}
 
     position = receipt.report.position

@@ -33,6 +33,7 @@ _logger = logging.getLogger(__name__)
 
 _POLL_INTERVAL_SECS = 0.1
 _IDENTIFICATION_TIMEOUT_SECS = 2.0
+_MAX_IDENTIFIED_COUNT = 16
 # Liars can list reports that do not exist. The boundary waits rather than record more of them.
 _MAX_UNDECIDED_COUNT = 4096
 # Guarantors get this fraction of the retention to return with the shards of an uncertified report.
@@ -162,10 +163,13 @@ class Follower:
         if max(self._first_required_slot, scope.start) >= later_slots.start:
             return await fetch_closed_slots(peers, cores, later_slots), 0
         # Without their seals, expiring slots need synced pages, which one unsure report prevents.
-        closed = await fetch_closed_slots(peers, cores, scope)
-        if closed.end_slot >= min(scope.stop, later_slots.start):
-            return closed, 0
-        return await fetch_closed_slots(peers, cores, later_slots), later_slots.start
+        # This close to the expiry, a report that two thirds lack needs no exclusion by a quorum.
+        expiring_slots = scope[: later_slots.start - scope.start]
+        sealed = await fetch_closed_slots(peers, cores, expiring_slots, include_sealed=True)
+        closed = await fetch_closed_slots(peers, cores, later_slots)
+        if sealed.end_slot < expiring_slots.stop:
+            return closed, later_slots.start
+        return ClosedSlots(closed.end_slot, closed.positions | sealed.positions), 0
 
     async def _list_slots(
         self, slots: range, closed: ClosedSlots, first_sealed_slot: int, *, is_complete: bool
@@ -262,25 +266,29 @@ class Follower:
     async def _drop_unselected(self, positions: Sequence[Position]) -> None:
         """Drops a report that the cursor does not select: seals list unsure ones of any core.
 
-        Liars can invent `positions`, so each call looks up only the next one.
+        Liars can invent `positions`, so each call looks up only the next few.
         """
-        if not positions:
-            return
-        later = (each for each in positions if each > self._last_identified_position)
-        position = self._last_identified_position = min(later, default=min(positions))
-        with suppress(UnavailableError, TimeoutError):
-            validators = await self._peers.fetch_current_validators()
-            async with asyncio.timeout(_IDENTIFICATION_TIMEOUT_SECS):
-                guarantee = await fetch_guarantee(self._peers, validators, position.report_hash)
-            if not self._cursor.is_selected(guarantee.report):
-                self._cursor = self._cursor.mark_done(position)
+
+        async def identify_report(position: Position) -> None:
+            with suppress(UnavailableError, TimeoutError):
+                validators = await self._peers.fetch_current_validators()
+                async with asyncio.timeout(_IDENTIFICATION_TIMEOUT_SECS):
+                    guarantee = await fetch_guarantee(self._peers, validators, position.report_hash)
+                if not self._cursor.is_selected(guarantee.report):
+                    self._cursor = self._cursor.mark_done(position)
+
+        last_position = self._last_identified_position
+        ordered = sorted(positions, key=lambda each: (each <= last_position, each))
+        if batch := ordered[:_MAX_IDENTIFIED_COUNT]:
+            self._last_identified_position = batch[-1]
+            await asyncio.gather(*map(identify_report, batch))
 
     async def _resolve_undecided(self, confirmed_slot: int) -> AsyncIterator[Guarantee]:
         peers, parameters, guarantees = self._peers, self._parameters, []
         start_slot = parameters.get_current_slot()
         with suppress(UnavailableError):
             await self._drop_excluded(confirmed_slot)
-        counts = await count_holders(peers, sorted(self._cursor.undecided))
+        counts = await count_holders(peers, sorted(self._cursor.undecided), needs_denials=True)
         # Validators deny what has expired meanwhile, so the earlier result stands for that.
         end_slot = confirmed_slot + parameters.get_current_slot() - start_slot
         reliable_slot = skip_expiring_slots(parameters, range(0), end_slot).start
@@ -293,9 +301,8 @@ class Follower:
             for position, count in counts.items()
             if position.anchor_slot >= reliable_slot and count.decide_certified(parameters) is False
         }
-        await self._drop_unselected(
-            [p for p, count in counts.items() if count.decide_certified(parameters) is None]
-        )
+        unconfirmed = {p for p, count in counts.items() if not count.decide_certified(parameters)}
+        await self._drop_unselected(sorted(unconfirmed - self._uncertified.keys()))
         for position, count in counts.items():
             # Repair may certify the others at any time during retention.
             if not count.decide_certified(parameters):

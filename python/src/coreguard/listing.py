@@ -239,8 +239,13 @@ async def request_unknown_guarantees(
     return [each for each in found if (each.report.core, each.report.anchor_slot) == (core, slot)]
 
 
-async def count_holders(peers: Peers, positions: Sequence[Position]) -> dict[Position, HolderCount]:
-    """Asks validators until the remaining ones cannot change which reports have a quorum."""
+async def count_holders(
+    peers: Peers, positions: Sequence[Position], *, needs_denials: bool = False
+) -> dict[Position, HolderCount]:
+    """Asks validators until the remaining ones cannot change which reports have a quorum.
+
+    With `needs_denials`, it also waits while they could complete two thirds of denials.
+    """
     parameters = peers.network.parameters
     counts = {position: HolderCount(0, parameters.validator_count) for position in positions}
     if not counts:
@@ -276,6 +281,10 @@ async def count_holders(peers: Peers, positions: Sequence[Position]) -> dict[Pos
                     count.maximum -= not is_held
                 if all(each.decide_certified(parameters) is not None for each in counts.values()):
                     break
+                if needs_denials and any(
+                    c.minimum <= parameters.max_faulty_count < c.maximum for c in counts.values()
+                ):
+                    continue
                 if not any(c.minimum < parameters.quorum <= c.maximum for c in counts.values()):
                     # Further answers can only turn an unknown result into a denial.
                     timeout.reschedule(asyncio.get_running_loop().time() + _STRAGGLER_TIMEOUT_SECS)
