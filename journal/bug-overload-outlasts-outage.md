@@ -28,6 +28,8 @@ Each row is one run on one host with 32 cores. The hypervisor took up to 30% of 
 
 The scenario still fails by one package: 27 of the 28 heavy ones of slots 44 to 50 were inside their slot. Every other bound held. One run of c07432c on an idle host had the same outcome.
 
+On another machine with 32 cores, one run each of 7ffcbd2 and 41d7599 failed by far more: no light or medium package of slots 44 to 50 was inside its slot. 7ffcbd2, which ran second, also missed the bounds of slots 14 to 24, and gave 10,393 receipts against 11,470. The cause of the difference between the machines is not known.
+
 - In the second run, the return saturated the host for six slots, with two million datagrams per slot against 0.2 million. They are far more than its 230,000 dials and its streams need. The guess is that pings and probes for lost packets rely on round trips that were measured without load.
 - In the third, up to 2,200 threads then waited for the shared disk, and the CPUs had no idle time until the run ended.
 

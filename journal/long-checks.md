@@ -64,3 +64,17 @@ Each ran once on the code of 817f829, unless the row names another commit. The b
 | `overload`, in the same way | Invariant 6 fails: 2 of 300 eligible packages got no receipt, at a load average of about 70. Without those other runs, it passed with all its bounds. |
 
 Of the scenarios with 1,023 validators, only `full-count` and `long-outage` ran after 7d3ee95. The probes that the lottery now sends are not measured at that size.
+
+## After the fixes to followers, upgrades and repaired splits
+
+These ran with release builds of 41d7599. Only Python's follower changed later. The first two rows ran side by side, beside another tester.
+
+| Check | Result |
+|---|---|
+| `checks/run-all 9501`, with upgrades from all three releases | 55 of 56 pass. In `liars-batches`, one of 44 requests after a TLS message got no reply within 8 s, on a connection that stayed open. The cause is not known. One more run on a less busy host passed, which is no fix. |
+| The 124 original reproductions of 5c6e8ca | 115 pass. The seven that failed at 817f829 still do. `first_package_rate_limited` had 2 of 102 refusals, and none in one run on a less busy host. `audit_blames_honest_guarantors` failed in its set-up, by [an open bug](bug-audit-misses-uncertified-parent.md). The controls were not run. |
+| 1,468 seeds from 770000 on | All pass. |
+| The 16 scripts of the known issues | 14 showed their bug. `repaired_split_stops_listing` failed in its random set-up, and showed its bug in two more runs. `reports_of_another_core_end_follower` passed, after four runs that showed its bug. So `pytest checks/bugs` can fail now and then. |
+| `long-outage.toml` | Its invariants hold, and [its bounds fail](bug-overload-outlasts-outage.md). |
+
+The cost of these fixes was not measured against 5c6e8ca.
