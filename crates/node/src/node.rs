@@ -6,7 +6,7 @@ use coreguard_network::{Endpoint, EndpointConfig, EndpointStats, PeerState, Role
 use coreguard_protocol::{
     CoreIndex, EpochIndex, MAX_CLOCK_SKEW, Network, PeerId, Public, Refusal, Schedule, Seed, Slot,
     ValIndex, development,
-    messages::{CoreQueue, CustodyStatus, LotteryStatus, NodeStatus, TicketMessage},
+    messages::{CoreQueue, CustodyStatus, LotteryStatus, NodeStatus, RepairStatus, TicketMessage},
 };
 use coreguard_recovery::{AddressBook, Recovery, RecoveryConfig};
 use coreguard_runtime::{FlooredClock, Pool, run_blocking, start_validator_pools};
@@ -83,6 +83,8 @@ pub struct Status {
     pub sync: NodeStatus,
     /// How complete its shards are.
     pub custody: CustodyStatus,
+    /// Its backlog of missing shards, and the rate of their repair.
+    pub repair: RepairStatus,
     /// As in `custody`.
     pub missing_shard_count: usize,
     /// The length of the shards and proofs that handover and repair have stored since the start.
@@ -339,6 +341,7 @@ impl Node {
             core_queues: self.server.guarantor.list_core_queues(),
             sync,
             custody: custody_status,
+            repair: synchronizer.get_repair_status(),
             missing_shard_count: custody_status.missing_shard_count as usize,
             restored_bytes: synchronizer.transfers.get_restored_bytes(),
             network: self.endpoint.get_stats(),

@@ -217,6 +217,7 @@ impl Server {
             GetNetworkTime: Anyone => floor_keeper.serve_time,
             GetRetentionTime: Anyone => chain.serve_retention_time,
             GetCustodyStatus: Anyone => synchronizer.serve_status,
+            GetRepairStatus: Anyone => synchronizer.serve_repair_status,
             CheckMayStop: Anyone => retirement.serve_may_stop,
             FinishHandover: Anyone => synchronizer.handle_handover_end,
             GetFormerHolders: Anyone => synchronizer.serve_former_holders,

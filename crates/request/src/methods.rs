@@ -101,6 +101,7 @@ define_methods! {
     GetNetworkTime = GET_NETWORK_TIME: () => Small<NetworkTime>;
     GetRetentionTime = GET_RETENTION_TIME: () => Small<Option<u64>>;
     GetCustodyStatus = GET_CUSTODY_STATUS: () => Small<CustodyStatus>;
+    GetRepairStatus = GET_REPAIR_STATUS: () => Encoded<RepairStatus, MAX_REPAIR_STATUS_LEN>;
     ConfirmHandover = CONFIRM_HANDOVER:
         Encoded<HandoverStatement, { MAX_POSITIONS_LEN + 4 }> => Small<HandoverReply>;
     CheckMayStop = CHECK_MAY_STOP: () => Small<bool>;

@@ -9,17 +9,20 @@ use std::{
     future::ready,
     mem,
     ops::Range,
+    time::Duration,
 };
 
 use coreguard_protocol::{
     Reason, Slot, ValIndex,
-    messages::{CustodyStatus, ListPosition},
+    messages::{
+        CustodyStatus, ListPosition, MAX_INCOMPLETE_RANGE_COUNT, RepairStatus, merge_slot_ranges,
+    },
 };
-use coreguard_request::methods::GetCustodyStatus;
+use coreguard_request::methods::{GetCustodyStatus, GetRepairStatus};
 use coreguard_runtime::{Pool, run_blocking};
 use futures::{Stream, StreamExt, stream};
 use parking_lot::Mutex;
-use tokio::sync::Notify;
+use tokio::{sync::Notify, time::Instant};
 
 use super::{
     Synchronizer,
@@ -119,7 +122,45 @@ impl State {
     }
 }
 
+/// Covers some slots with at most `max_count` ranges. There are at most `slot_count` of them, and
+/// `list_slots` yields those of a range in ascending order.
+fn cover_slots<I: DoubleEndedIterator<Item = Slot>>(
+    slot_count: usize,
+    max_count: usize,
+    list_slots: impl Fn(Range<Slot>) -> I,
+) -> Vec<Range<Slot>> {
+    let find_first = |start| list_slots(start..Slot::MAX).next();
+    let span = find_first(0).zip(list_slots(0..Slot::MAX).next_back());
+    let max_len = match span {
+        Some((first, last)) if slot_count > max_count => (last - first) / max_count as Slot + 1,
+        _ => 1,
+    };
+    let mut ranges: Vec<Range<Slot>> = Vec::new();
+    while let Some(first) = find_first(ranges.last().map_or(0, |range| range.end)) {
+        let last = list_slots(first..first.saturating_add(max_len)).next_back().unwrap_or(first);
+        ranges.push(first..last + 1);
+    }
+    ranges
+}
+
 impl Inventory {
+    /// Returns fewer than `max_count` ranges that cover the slots with a missing shard that may be
+    /// recoverable, and the unsure ones.
+    fn cover_incomplete_slots(&self, max_count: usize) -> Vec<Range<Slot>> {
+        let (verdicts, state) = (self.verdicts.lock(), self.state.lock());
+        let State { missing_counts, unsure_slots, .. } = &*state;
+        let is_recoverable = |&(&slot, &count): &(&Slot, &usize)| {
+            count > verdicts.count_matching(slot..slot + 1, Verdict::is_proven_unrecoverable)
+        };
+        let missing = cover_slots(missing_counts.len(), max_count * 3 / 4, |slots| {
+            missing_counts.range(slots).filter(is_recoverable).map(|(&slot, _)| slot)
+        });
+        let unsure = cover_slots(unsure_slots.len(), max_count / 5, |slots| {
+            unsure_slots.range(slots).copied()
+        });
+        [missing, unsure].concat()
+    }
+
     /// Queues every anchor slot that has a missing shard.
     pub(super) fn refill(&self, queue: Queue) {
         let mut state = self.state.lock();
@@ -185,6 +226,39 @@ impl Synchronizer {
         }
     }
 
+    /// Serves CE 217.
+    pub async fn serve_repair_status(
+        &self,
+        mut call: Call<'_, GetRepairStatus>,
+    ) -> Result<(), RequestError> {
+        call.receive().await?;
+        call.reply(&self.get_repair_status()).await
+    }
+
+    pub fn get_repair_status(&self) -> RepairStatus {
+        let (progress, slot) = (&self.custody.progress, self.chain.get_current_slot());
+        // A pass refreshes the inventory before it publishes its progress, so that is read first.
+        let unsynced_slots = progress.get_settled_end()..progress.get_first_synced_anchor(slot);
+        let summary = self.inventory.state.lock().summary;
+        let mut ranges = self.inventory.cover_incomplete_slots(MAX_INCOMPLETE_RANGE_COUNT - 2);
+        ranges.push(summary.map_or(0..Slot::MAX, |_| unsynced_slots));
+        ranges.push(self.custody.get_unanswered_slots());
+        let (oldest_anchor, end) = (self.get_oldest_anchor(), slot.saturating_add(1));
+        let ranges =
+            ranges.into_iter().map(|each| each.start.max(oldest_anchor)..each.end.min(end));
+
+        let missing_shard_count = summary.unwrap_or_default().missing_count as u64;
+        let (now, throughput) = (Instant::now(), self.transfers.throughput.lock());
+        let get_rate = |seconds| throughput.get_rate(now, Duration::from_secs(seconds));
+        RepairStatus {
+            incomplete_slots: merge_slot_ranges(ranges.collect()),
+            missing_shard_count,
+            missing_bytes: throughput.estimate_len(missing_shard_count),
+            restored_shards_per_minute: get_rate(60).shard_count,
+            restored_bytes_per_second: get_rate(1).len,
+        }
+    }
+
     /// Brings the counts up to date with everything that was stored before the call.
     pub(super) async fn refresh_inventory(&self) -> Result<(), RequestError> {
         let (inventory, store) = (&self.inventory, &self.custody.catalog.store);
@@ -217,6 +291,9 @@ impl Synchronizer {
         let (verdicts, mut state) = (inventory.verdicts.lock(), inventory.state.lock());
         state.summary = Some(state.summarize(&verdicts, self.get_oldest_anchor()));
         state.unsure_slots = unsure_slots;
+        if state.total_count == 0 {
+            self.transfers.throughput.lock().clear_sample();
+        }
         if !state.queues[Queue::Repair as usize].is_empty() {
             inventory.slot_queued.notify_one();
         }
@@ -287,5 +364,20 @@ impl Synchronizer {
             })
         });
         Ok(missing.await?.into_iter().map(to_list_position).collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn few_slots_are_covered_exactly_and_many_with_a_limited_number_of_ranges() {
+        let slots = BTreeSet::from([3, 4, 9, 50, 52, 99]);
+        let cover =
+            |max_count| cover_slots(slots.len(), max_count, |range| slots.range(range).copied());
+        assert_eq!(cover(6), [3..4, 4..5, 9..10, 50..51, 52..53, 99..100]);
+        assert_eq!(cover(3), [3..10, 50..53, 99..100]);
+        assert_eq!(cover(2), [3..51, 52..100]);
     }
 }

@@ -44,6 +44,7 @@ mod revision;
 mod root_repair;
 mod seals;
 mod synchronizer;
+mod throughput;
 mod transfers;
 mod verifier;
 

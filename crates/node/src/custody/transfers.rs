@@ -1,10 +1,6 @@
 //! What handover and repair share: the download rate, and the shards in progress.
 
-use std::{
-    collections::BTreeSet,
-    sync::atomic::{AtomicU64, Ordering},
-    time::Duration,
-};
+use std::{collections::BTreeSet, time::Duration};
 
 use coreguard_coding::Shard;
 use coreguard_network::get_transfer_time;
@@ -13,7 +9,12 @@ use coreguard_runtime::{Pool, RateLimiter, run_blocking};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
-use super::{Arrival, Origin, Synchronizer, divergence::Divergences, record::decode_guarantee};
+use super::{
+    Arrival, Origin, Synchronizer,
+    divergence::Divergences,
+    record::decode_guarantee,
+    throughput::{Amount, Throughput},
+};
 use crate::{limits::PeerTurns, request::RequestError};
 
 #[derive(Default)]
@@ -29,13 +30,13 @@ pub struct Transfers {
     pub(super) divergences: Mutex<Divergences>,
     /// Enforces `repair_mbit`.
     bandwidth: Pacer,
-    restored_bytes: AtomicU64,
+    pub(super) throughput: Mutex<Throughput>,
 }
 
 impl Transfers {
     /// Returns the length of all shards and proofs that handover and repair have stored.
     pub fn get_restored_bytes(&self) -> u64 {
-        self.restored_bytes.load(Ordering::Relaxed)
+        self.throughput.lock().restored.len
     }
 }
 
@@ -94,7 +95,16 @@ impl Synchronizer {
             }
             decode_guarantee(&record).map(Lookup::ShardMissing)
         };
-        run_blocking(Pool::Short, move || positions.into_iter().map(look_up).collect()).await
+        let job = move || positions.into_iter().map(look_up).collect::<Result<Vec<_>, _>>();
+        let lookups = run_blocking(Pool::Short, job).await?;
+        let mut throughput = self.transfers.throughput.lock();
+        for lookup in &lookups {
+            if let Lookup::ShardMissing(guarantee) = lookup {
+                let commitment = guarantee.get_commitment(self.chain.parameters());
+                throughput.record_missing(commitment.get_shard_len());
+            }
+        }
+        Ok(lookups)
     }
 
     /// Runs `download` once `repair_mbit` allows `expected_len` more bytes. What counts against
@@ -124,14 +134,15 @@ impl Synchronizer {
         &self,
         shards: Vec<(VerifiedGuarantee, Shard)>,
     ) -> Result<(), RequestError> {
-        let len = get_total_len(&shards) as u64;
+        let amount =
+            Amount { shard_count: shards.len() as u64, len: get_total_len(&shards) as u64 };
         let arrivals =
             shards.into_iter().map(|(guarantee, shard)| Arrival::new(guarantee, Some(shard)));
         // Their guarantees are stored already.
         let outcomes = self.custody.ingest.store_all(Origin::Admitted, arrivals.collect()).await?;
         self.refresh_inventory().await?;
         outcomes.into_iter().try_for_each(|outcome| outcome.map(drop))?;
-        self.transfers.restored_bytes.fetch_add(len, Ordering::Relaxed);
+        self.transfers.throughput.lock().record_commit(Instant::now(), amount);
         Ok(())
     }
 }

@@ -94,6 +94,8 @@ pub const GET_PACKAGE: u8 = 247;
 
 /// `-> FIN`, `<- CustodyStatus`.
 pub const GET_CUSTODY_STATUS: u8 = 230;
+/// `-> FIN`, `<- RepairStatus`.
+pub const GET_REPAIR_STATUS: u8 = 217;
 /// `-> [ListPosition]`, then `<- Option<ShardParts>` for each position, between validators.
 pub const COPY_SHARDS: u8 = 231;
 /// `-> [ListPosition]`, `<- len++[Bool]`: whether each shard is held.
