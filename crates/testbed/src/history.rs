@@ -3,13 +3,15 @@
 //! A history file is a sequence of encoded records. A killed writer may leave a truncated last
 //! record, which readers ignore.
 
-use std::{fs, io, marker::PhantomData, path::Path};
+use std::{collections::BTreeMap, fs, io, marker::PhantomData, path::Path};
 
 use coreguard_protocol::{
     ReportGuarantee, ValIndex, WorkPackageHash, WorkReportHash,
     codec::{Decode, Encode},
+    hex::Hex,
 };
 use serde::{Deserialize, Serialize};
+use serde_with::serde_as;
 
 use crate::{tickets::TicketEvent, timebase::Timestamp, usage::Usage};
 
@@ -92,6 +94,16 @@ pub struct DiskSample {
     pub run_slot: f64,
     pub validator: ValIndex,
     pub allocated_bytes: u64,
+}
+
+/// How many of one host's validators store a shard of each package at a `holders_slot`.
+#[serde_as]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct HolderSample {
+    pub run_slot: f64,
+    #[serde_as(as = "BTreeMap<Hex, _>")]
+    pub holder_counts: BTreeMap<WorkPackageHash, usize>,
 }
 
 /// Iterates over the complete records of a history file.

@@ -149,6 +149,7 @@ fn summarize_host(
         injections,
         samples: outcome.samples,
         disk_samples: outcome.disk_samples,
+        holder_samples: outcome.holder_samples,
         tallies,
         tickets,
     })

@@ -14,7 +14,7 @@ use serde_with::serde_as;
 use crate::{
     checker::{Tally, Violation},
     faults::Injection,
-    history::{DiskSample, NamedValue, ResourceSample},
+    history::{DiskSample, HolderSample, NamedValue, ResourceSample},
     scenario::{Defect, Overrides},
     tickets::TicketSummary,
     timebase::Timebase,
@@ -44,6 +44,7 @@ pub struct Summary {
     pub injections: Vec<Injection>,
     pub samples: Vec<ResourceSample>,
     pub disk_samples: Vec<DiskSample>,
+    pub holder_samples: Vec<HolderSample>,
     pub tallies: LocalTallies,
     pub tickets: TicketSummary,
 }

@@ -49,8 +49,8 @@ fn check_class(run: &MergedRun, expectation: &Expectation, class: usize) -> Vec<
             / packages.len() as f64
     };
     let p99_ms = get_percentile(eligible.iter().map(|package| package.overhead_ms()), 0.99);
-    let available_share =
-        select(&|package| package.receipt_ms.is_some()).len() as f64 / offered.len() as f64;
+    let available = select(&|package| package.receipt_ms.is_some());
+    let available_share = available.len() as f64 / offered.len() as f64;
     let stall = run.get_longest_stall(&eligible) as f64;
     let offered_in_slot_min = expectation.offered_in_slot_min.map(Bound::Min);
     let in_slot_min = expectation.in_slot_min.map(Bound::Min);
@@ -74,7 +74,21 @@ fn check_class(run: &MergedRun, expectation: &Expectation, class: usize) -> Vec<
         }
         Some(check)
     })
+    .chain(check_holders(run, expectation, class, &available))
     .collect()
+}
+
+fn check_holders(
+    run: &MergedRun,
+    expectation: &Expectation,
+    class: usize,
+    packages: &[&PackageOutcome],
+) -> Option<Check> {
+    let (run_slot, min_count) = expectation.holders_slot.zip(expectation.holders_min)?;
+    let counts = packages.iter().map(|package| run.count_holders(package, run_slot) as f64);
+    let name = format!("holders_min {} {}", expectation.slots, run.scenario.rollups[class].name);
+    let bound = Bound::Min(min_count.into());
+    Some(Check::from_bound(name, packages.len(), get_percentile(counts, 0.0), bound))
 }
 
 fn check_lost_share(run: &MergedRun, slots: SlotRange, max_share: f64) -> Check {

@@ -110,6 +110,14 @@ impl MergedRun {
         slots.filter(|&(&slot, _)| overlaps(slot.into())).map(|(_, usage)| usage).sum()
     }
 
+    /// Returns how many validators stored `package` at `run_slot`, which is a `holders_slot`.
+    pub fn count_holders(&self, package: &PackageOutcome, run_slot: f64) -> usize {
+        (self.records.holder_samples.iter())
+            .filter(|sample| sample.run_slot == run_slot)
+            .filter_map(|sample| sample.holder_counts.get(package.receipt_hash.as_ref()?))
+            .sum()
+    }
+
     fn compute_eligibility(&self, package: &PackageOutcome) -> bool {
         let (start, next_slot) = (package.due_slot, package.due_slot.floor() + 1.0);
         // Health declines only when a fault starts or the guarantors change.
@@ -144,6 +152,7 @@ fn merge_summaries(mut total: Summary, other: Summary) -> Summary {
     total.injections.extend(other.injections);
     total.samples.extend(other.samples);
     total.disk_samples.extend(other.disk_samples);
+    total.holder_samples.extend(other.holder_samples);
     add_counters(&mut total.counters, other.counters);
     add_slot_usage(&mut total.slot_usage, other.slot_usage);
     total.settings.extend(other.settings);

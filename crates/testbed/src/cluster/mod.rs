@@ -4,6 +4,7 @@
 //! kills every validator when that thread ends.
 
 mod cleanup;
+mod holders;
 mod host;
 mod layout;
 mod sample;
@@ -39,7 +40,7 @@ use self::{
 use crate::{
     NotRunnable,
     faults::{FaultPlan, Injection, NodeId},
-    history::{DiskSample, ResourceSample},
+    history::{DiskSample, HolderSample, ResourceSample},
     link::{Link, LinkProfile},
     scenario::{FaultKind, Scenario},
     stand_ins::{SamplePlan, StandIns},
@@ -80,6 +81,8 @@ pub struct Outcome {
     pub samples: Vec<ResourceSample>,
     /// Taken where an expectation has `disk_ratio_max`. `validator` is the [`NodeId`].
     pub disk_samples: Vec<DiskSample>,
+    /// One for each `holders_slot`.
+    pub holder_samples: Vec<HolderSample>,
     /// Processes that ended without a fault, and faults that could not be applied.
     pub unexpected_exits: Vec<String>,
     /// How `cpu_cores` was enforced.
@@ -285,6 +288,7 @@ impl Cluster {
             plan,
             samples: samples.resources,
             disk_samples: samples.disks,
+            holder_samples: samples.holders,
             unexpected_exits: progress.borrow().failures.clone(),
             cpu_enforcement: cpus.describe(),
             link_enforcement: host::describe_links(scenario),
@@ -296,11 +300,15 @@ async fn supervise_nodes(shared: Arc<Shared>) -> (Vec<Injection>, Samples) {
     let supervisors: JoinSet<_> = (shared.layout.list_local_nodes())
         .map(|node| Supervisor::new(shared.clone(), node).run())
         .collect();
-    let mut samples = Samples::default();
+    let (mut samples, mut holder_scans) = (Samples::default(), JoinSet::new());
     for run_slot in usage::list_sample_slots(&shared.scenario) {
         let time_left = get_time_until(shared.layout.timebase.get_time(run_slot));
         if shared.stopped.run_until_cancelled(sleep(time_left)).await.is_none() {
             break;
+        }
+        if shared.scenario.expect.iter().any(|bounds| bounds.holders_slot == Some(run_slot)) {
+            let layout = shared.layout.clone();
+            holder_scans.spawn_blocking(move || holders::count_holders(&layout, run_slot));
         }
         let shared = shared.clone();
         let (resources, disks) = spawn_blocking(move || {
@@ -312,6 +320,14 @@ async fn supervise_nodes(shared: Arc<Shared>) -> (Vec<Injection>, Samples) {
         .expect("sampling does not panic");
         samples.resources.push(resources);
         samples.disks.extend(disks);
+    }
+    for result in holder_scans.join_all().await {
+        match result {
+            Ok(sample) => samples.holders.push(sample),
+            Err(error) => {
+                shared.progress.send_modify(|progress| progress.failures.push(format!("{error:#}")))
+            }
+        }
     }
     (supervisors.join_all().await.concat(), samples)
 }

@@ -201,6 +201,7 @@ impl Supervisor {
             affinity: cpus.get_affinity(layout.get_local_ordinal(node)),
             affinity_cycle: cpus.list_affinity_cycle(layout.get_local_ordinal(node)),
             thread_count: cpus.get_thread_count(),
+            cache_mib: scenario.cluster.cache_mib,
             import_path: scenario.cluster.import_path,
             is_hedging_enabled: !deployment.no_hedging,
             mtu: deployment.mtu,

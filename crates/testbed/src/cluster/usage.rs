@@ -8,7 +8,7 @@ use rustix::process::Pid;
 use super::{Layout, host::read_field};
 use crate::{
     faults::{NodeId, disk::measure_tree},
-    history::{DiskSample, ResourceSample},
+    history::{DiskSample, HolderSample, ResourceSample},
     scenario::Scenario,
 };
 
@@ -63,14 +63,17 @@ impl Meter {
 pub(super) struct Samples {
     pub resources: Vec<ResourceSample>,
     pub disks: Vec<DiskSample>,
+    pub holders: Vec<HolderSample>,
 }
 
-/// Returns each slot start and each end of an expectation's range, in ascending order.
+/// Returns each slot start, each end of an expectation's range and each `holders_slot`, in
+/// ascending order.
 pub(super) fn list_sample_slots(scenario: &Scenario) -> Vec<f64> {
     let range_ends =
         scenario.expect.iter().map(|expectation| expectation.slots.end.min(scenario.slots));
+    let holders_slots = scenario.expect.iter().filter_map(|expectation| expectation.holders_slot);
     let mut slots: Vec<f64> =
-        (0..=scenario.slots as u32).map(f64::from).chain(range_ends).collect();
+        (0..=scenario.slots as u32).map(f64::from).chain(range_ends).chain(holders_slots).collect();
     slots.sort_by(f64::total_cmp);
     slots.dedup();
     slots

@@ -1,9 +1,10 @@
 //! What the runner does to a data directory from outside its node.
 
 use std::{
+    collections::HashMap,
     fs, io,
     os::unix::fs::{FileExt, MetadataExt},
-    path::Path,
+    path::{Path, PathBuf},
     sync::Arc,
 };
 
@@ -53,6 +54,19 @@ pub fn measure_tree(path: &Path) -> u64 {
     let entries = fs::read_dir(path).into_iter().flatten().flatten();
     fs::metadata(path).map_or(0, |metadata| metadata.blocks() * BLOCK_LEN)
         + entries.map(|entry| measure_tree(&entry.path())).sum::<u64>()
+}
+
+/// Returns the length of each file under `directory`. Files may vanish meanwhile.
+pub fn list_file_lens(directory: &Path) -> io::Result<HashMap<PathBuf, u64>> {
+    let mut file_lens = HashMap::new();
+    for entry in allow_absent(fs::read_dir(directory))?.into_iter().flatten() {
+        let path = entry?.path();
+        match allow_absent(fs::metadata(&path))? {
+            Some(metadata) if metadata.is_dir() => file_lens.extend(list_file_lens(&path)?),
+            metadata => file_lens.extend(metadata.map(|metadata| (path, metadata.len()))),
+        }
+    }
+    Ok(file_lens)
 }
 
 /// Inverts one byte in each of a random `fraction` of the shards stored in `directory`.

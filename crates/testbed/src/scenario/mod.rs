@@ -94,6 +94,7 @@ pub struct ClusterSpec {
     pub retention_slots: Slot,
     pub cpu_cores: Option<f64>,
     pub link_mbit: Option<f64>,
+    pub cache_mib: Option<u32>,
     #[serde(default)]
     pub import_path: ImportPath,
     /// Empty without regions.
@@ -177,6 +178,8 @@ pub struct Expectation {
     pub stall_max: Option<f64>,
     pub available_min: Option<f64>,
     pub available_max: Option<f64>,
+    pub holders_slot: Option<f64>,
+    pub holders_min: Option<ValIndex>,
     pub ticket_peak_max: Option<f64>,
     pub lost_share_max: Option<f64>,
     pub rss_mb_max: Option<f64>,
@@ -223,6 +226,11 @@ impl Scenario {
             self.faults.retain(|fault| fault.slots.start < slots);
             self.reads.retain(|reads| reads.slots.start < slots);
             self.expect.retain(|expectation| expectation.slots.start < slots);
+            for expectation in &mut self.expect {
+                if expectation.holders_slot.take_if(|run_slot| *run_slot > slots).is_some() {
+                    expectation.holders_min = None;
+                }
+            }
         }
         self.validate().map_err(ScenarioError::Value)?;
         Ok(self)

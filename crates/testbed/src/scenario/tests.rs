@@ -66,6 +66,11 @@ fn errors_name_the_key_or_value() {
         (fault("kind = 'crash'\npick = 'random'"), "count is required"),
         (fault("kind = 'replace'\npick = 'random'\ncount = 1"), "epoch start"),
         ("[[expect]]\nslots = [2, 2]".into(), "start < end"),
+        ("[[expect]]\nslots = [1, 2]\nholders_min = 6".into(), "require each other"),
+        (
+            "[[expect]]\nslots = [1, 2]\nholders_slot = 3\nholders_min = 7".into(),
+            "holders_min is 7",
+        ),
         ("[[reads]]\nslots = [1, 2]\nper_slot = 1\nwhat = 'bundle'".into(), "age or written"),
     ];
     for (tables, expected) in cases {

@@ -1,7 +1,8 @@
 //! Checks on values and on references between a scenario's tables.
 
 use super::{
-    BottleneckSpec, ClusterSpec, Fault, FaultKind, Hardware, Load, Pick, ProgramKind, Scenario,
+    BottleneckSpec, ClusterSpec, Expectation, Fault, FaultKind, Hardware, Load, Pick, ProgramKind,
+    Scenario,
 };
 
 /// Returns an error with the formatted message unless the condition holds.
@@ -60,7 +61,19 @@ impl Scenario {
             check_range("duplicate_share", tickets.duplicate_share, 0.0, 1.0)?;
             check_range("late_share", tickets.late_share, 0.0, 1.0)?;
         }
-        self.expect.iter().try_for_each(|expectation| self.check_classes(&expectation.classes))
+        self.expect.iter().try_for_each(|expectation| self.validate_expectation(expectation))
+    }
+
+    fn validate_expectation(&self, expectation: &Expectation) -> Result<(), String> {
+        match (expectation.holders_slot, expectation.holders_min) {
+            (Some(run_slot), Some(min_count)) => {
+                check_range("holders_slot", run_slot, 0.0, self.slots)?;
+                check_range("holders_min", min_count.into(), 0.0, self.cluster.validators.into())?;
+            }
+            (None, None) => {}
+            _ => return Err("holders_slot and holders_min require each other".into()),
+        }
+        self.check_classes(&expectation.classes)
     }
 
     fn validate_load(&self, load: &Load, core_count: usize) -> Result<(), String> {

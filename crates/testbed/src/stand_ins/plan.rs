@@ -118,6 +118,9 @@ fn check_support(scenario: &Scenario) -> Result<(), NotRunnable> {
             "a second epoch, which has other groups; set --slots to at most epoch_slots",
         );
     }
+    if scenario.expect.iter().any(|expectation| expectation.holders_slot.is_some()) {
+        return refuse("holders_slot, because stand-ins have no disk");
+    }
     for fault in &scenario.faults {
         let is_emulated = !fault.kind.is_reachable()
             || matches!(fault.kind, FaultKind::Delay | FaultKind::Throttle | FaultKind::Mute);

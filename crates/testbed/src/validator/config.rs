@@ -36,6 +36,8 @@ pub(crate) struct ValidatorConfig {
     /// The affinities that replace it in turn. Empty if it is fixed.
     pub affinity_cycle: Vec<Vec<usize>>,
     pub thread_count: usize,
+    /// Absent for the default of `coreguard node`.
+    pub cache_mib: Option<u32>,
     pub import_path: ImportPath,
     pub is_hedging_enabled: bool,
     pub mtu: Option<u16>,

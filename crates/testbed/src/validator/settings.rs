@@ -16,6 +16,7 @@ pub(super) fn build_settings(config: &ValidatorConfig, parameters: &Parameters) 
     let link_mbit = config.link.rate_mbit.and_then(|rate| NonZero::new(rate.ceil() as u32));
     Settings {
         link_mbit: link_mbit.unwrap_or(defaults.link_mbit),
+        cache_mib: config.cache_mib.unwrap_or(defaults.cache_mib),
         import_path: config.import_path,
         is_hedging_enabled: config.is_hedging_enabled,
         mtu: config.mtu,

@@ -82,6 +82,31 @@ fn smoke_split_over_three_hosts_merges_into_one_report() -> anyhow::Result<()> {
 }
 
 #[test]
+fn holders_are_counted_on_the_disks_at_their_slot() -> anyhow::Result<()> {
+    let directory = tempfile::tempdir()?;
+    let scenario = "name = 'holders'\nseed = 3\nslots = 9
+        cluster = { validators = 6, slot_ms = 2000, rotation_slots = 10, epoch_slots = 20, \
+                    retention_slots = 100, cache_mib = 0 }
+        rollups = [{ name = 'a', count = 1, bytes = 1000, per_slot = 0, \
+                     phases = [{ slots = [0, 1], per_slot = 1 }] }]
+        faults = [{ kind = 'crash', slots = [6, 20], pick = 'random', count = 1 },
+                  { kind = 'wipe', slots = [7, 20], pick = 'random', count = 2 }]
+        expect = [{ slots = [0, 1], holders_slot = 6.5, holders_min = 6 },
+                  { slots = [0, 1], holders_slot = 9, holders_min = 6 }]";
+    fs::write(directory.path().join("scenario.toml"), scenario)?;
+    let arguments = ["run", "scenario.toml", "--report", "report.json"];
+    let text = describe_output(&create_command(directory.path(), &arguments).output()?);
+    assert!(text.contains("cache_mib = 0"), "{text}");
+    let report: Value = serde_json::from_slice(&fs::read(directory.path().join("report.json"))?)?;
+    let results: Vec<_> = (report["checks"].as_array().into_iter().flatten())
+        .filter(|check| check["name"].as_str().is_some_and(|name| name.starts_with("holders_min")))
+        .map(|check| (check["is_passed"].as_bool(), check["observed"].as_f64()))
+        .collect();
+    assert_eq!(results, [(Some(true), Some(6.0)), (Some(false), Some(4.0))], "{text}");
+    Ok(())
+}
+
+#[test]
 fn exit_codes_tell_an_invalid_scenario_from_one_that_is_not_run() -> anyhow::Result<()> {
     let directory = tempfile::tempdir()?;
     let smoke = fs::read_to_string(format!("{SCENARIO_DIRECTORY}/smoke.toml"))?;
