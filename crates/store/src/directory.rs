@@ -16,6 +16,7 @@ pub const SECTIONS: &str = "sections";
 pub const INDEX: &str = "index";
 pub const STATE: &str = "state";
 pub const LOGS: &str = "logs";
+pub const LEDGER: &str = "ledger";
 const LOCK_FILE: &str = "lock";
 
 /// A data directory. Methods take names relative to its root.
@@ -76,7 +77,7 @@ impl Directory {
 
     /// Creates the subdirectories and takes the lock.
     pub fn create_and_lock(self) -> Result<Self, Error> {
-        for path in [SECTIONS, INDEX, STATE, LOGS].map(|name| self.get_path(name)) {
+        for path in [SECTIONS, INDEX, STATE, LOGS, LEDGER].map(|name| self.get_path(name)) {
             self.file_system.create_directory(&path).with_path(&path)?;
         }
         let path = self.get_path(LOCK_FILE);

@@ -60,6 +60,9 @@ pub enum Error {
     /// A `Log` with this name is still alive.
     #[error("log {name:?} is already open")]
     LogInUse { name: String },
+    /// A write to a `CheckpointLog` has failed, and no `replace` has succeeded since.
+    #[error("log {path} accepts no append until it has a new checkpoint, because a write failed")]
+    CheckpointNeeded { path: PathBuf },
 }
 
 /// The reason that a report must not be signed.

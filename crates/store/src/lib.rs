@@ -9,6 +9,7 @@
 
 mod aligned;
 mod append_file;
+mod checkpoint_log;
 mod directory;
 mod error;
 mod file_system;
@@ -27,6 +28,7 @@ mod store;
 mod tail_copy;
 mod types;
 
+pub use checkpoint_log::CheckpointLog;
 pub use directory::LockWatcher;
 pub use error::{Error, SigningError};
 #[cfg(feature = "fault-injection")]

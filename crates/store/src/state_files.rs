@@ -9,7 +9,7 @@ use crate::aligned::DIRECT_ALIGNMENT;
 use crate::directory::{Directory, LOGS, STATE, join_name};
 use crate::frame::{self, Salt};
 use crate::log::Logs;
-use crate::{Error, Log};
+use crate::{CheckpointLog, Error, Log};
 
 /// [`StateFiles::append_state`] replaces a file that has this many values.
 const MAX_APPENDED_VALUE_COUNT: usize = 1_024;
@@ -101,6 +101,14 @@ impl StateFiles {
     /// Only one [`Log`] per name may be alive.
     pub fn open_log(&self, name: &str) -> Result<(Log, Vec<Bytes>), Error> {
         self.logs.open(name, false)
+    }
+
+    /// Opens or creates the checkpointed log `name`, and returns it with its last checkpoint and the
+    /// items after it. They are durable, unless the disk refuses to sync, in which case appends fail.
+    /// Damage shortens the result. A read error that may hide an item is an error, and changes nothing.
+    /// Only one [`CheckpointLog`] per name may be alive.
+    pub fn open_checkpoint_log(&self, name: &str) -> Result<(CheckpointLog, Vec<Bytes>), Error> {
+        CheckpointLog::open(self.directory.clone(), self.salt, name)
     }
 
     /// Sets `len` bytes of the disk aside for the next [`Self::open_reserved_log`], unless they are.

@@ -3,6 +3,7 @@
 #![cfg(test)]
 
 mod checkpoint;
+mod checkpoint_log;
 mod crash;
 mod damage;
 mod direct;
