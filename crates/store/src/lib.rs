@@ -12,6 +12,7 @@ mod append_file;
 mod checkpoint_log;
 mod directory;
 mod error;
+mod event_files;
 mod file_system;
 mod frame;
 mod identity;
@@ -31,6 +32,7 @@ mod types;
 pub use checkpoint_log::CheckpointLog;
 pub use directory::LockWatcher;
 pub use error::{Error, SigningError};
+pub use event_files::{EventAge, EventChunk, EventFileLimits, EventFiles, EventSpan};
 #[cfg(feature = "fault-injection")]
 pub use file_system::{Fault, FaultKind, MemoryFileSystem};
 pub use file_system::{File, FileId, FileLock, FileSystem, OsFileSystem};

@@ -9,7 +9,7 @@ use crate::aligned::DIRECT_ALIGNMENT;
 use crate::directory::{Directory, LOGS, STATE, join_name};
 use crate::frame::{self, Salt};
 use crate::log::Logs;
-use crate::{CheckpointLog, Error, Log};
+use crate::{CheckpointLog, Error, EventFileLimits, EventFiles, Log};
 
 /// [`StateFiles::append_state`] replaces a file that has this many values.
 const MAX_APPENDED_VALUE_COUNT: usize = 1_024;
@@ -109,6 +109,11 @@ impl StateFiles {
     /// Only one [`CheckpointLog`] per name may be alive.
     pub fn open_checkpoint_log(&self, name: &str) -> Result<(CheckpointLog, Vec<Bytes>), Error> {
         CheckpointLog::open(self.directory.clone(), self.salt, name)
+    }
+
+    /// Opens the files of the ledger's events. Only one [`EventFiles`] may be alive.
+    pub fn open_event_files(&self, limits: EventFileLimits) -> Result<EventFiles, Error> {
+        EventFiles::open(self.directory.clone(), self.salt, limits)
     }
 
     /// Sets `len` bytes of the disk aside for the next [`Self::open_reserved_log`], unless they are.

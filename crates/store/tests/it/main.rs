@@ -7,6 +7,7 @@ mod checkpoint_log;
 mod crash;
 mod damage;
 mod direct;
+mod event_files;
 mod expired_roots;
 mod expiry;
 mod fixture;
