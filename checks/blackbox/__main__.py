@@ -10,7 +10,7 @@ from pathlib import Path
 from .cluster import Cluster
 from .history import History
 from .mutations import falsify_history
-from .namespaces import enter_namespaces
+from .namespaces import add_private_address, enter_namespaces
 from .package_checks import READ_SUCCEEDS, PackageChecker
 from .procedures import Procedures
 from .profiles import PROFILES
@@ -86,6 +86,7 @@ def main() -> int:
         parser.error("the upgrade profile requires --previous-binary, and no other accepts it")
     if history.profile.has_namespaces:
         enter_namespaces()
+        add_private_address()
     directory = Path(tempfile.mkdtemp(prefix=f"coreguard-{arguments.profile}-"))
     cluster = Cluster(arguments.binary.resolve(), previous_binary, directory, history)
     verdict, summary = run_and_judge(cluster, arguments.seed)

@@ -10,16 +10,9 @@ from pathlib import Path
 
 from .cluster import COMMAND_TIMEOUT_SECS, Cluster, Node
 from .history import Call, Content, Import, Listing, LotteryView, Read, Submission, Verification
+from .merkle import split_segments
 from .package_checks import FETCH_KINDS
-from .wire import (
-    SEGMENT_LEN,
-    build_tree,
-    compute_hash,
-    encode_proof,
-    format_hex,
-    parse_hex,
-    split_segments,
-)
+from .wire import SEGMENT_LEN, compute_hash, format_hex, parse_hex
 
 COMMAND_READ_KINDS = ("file", "segments", "bundle", "audit", "receipt")
 RPC_READ_KINDS = ("rpc_segments", "rpc_report", "rpc_status")
@@ -179,10 +172,12 @@ class Clients:
         output = take_file(path)
         if kind == "bundle":
             # The package precedes what the builder knows, and is identified by its hash.
-            tail = expected + encode_imports(source.imports)
+            tail = source.encode_bundle_data()
             expected = parse_hex(package_hash) + tail
             if output is not None:
-                output = compute_hash(output[: -len(tail)]) + output[-len(tail) :]
+                package = output[: -len(tail)]
+                self.history.packages[format_digest(package)] = package.hex()
+                output = compute_hash(package) + output[-len(tail) :]
         actual = None if output is None else format_digest(output)
         return Read(call, kind, package_hash, format_digest(expected), actual)
 
@@ -270,14 +265,3 @@ def select_segments(content: Content, rng: random.Random) -> tuple[list[int], by
     segments = split_segments(content.generate_bytes())
     indices = rng.choices(range(len(segments)), k=rng.randint(1, 8))
     return indices, b"".join(segments[index] for index in indices)
-
-
-def encode_imports(imports: list[Import]) -> bytes:
-    """Returns the end of a bundle: the imported segments, then their proofs."""
-    data, proofs = b"", b""
-    for item in imports:
-        segments = split_segments(item.content.generate_bytes())
-        tree = build_tree(segments)
-        data += b"".join(segments[index] for index in item.indices)
-        proofs += b"".join(encode_proof(tree, index) for index in item.indices)
-    return data + proofs

@@ -7,6 +7,7 @@ from dataclasses import asdict, dataclass, field
 from pathlib import Path
 from typing import Any
 
+from .merkle import build_tree, encode_proof, split_segments
 from .profiles import Profile
 
 
@@ -51,6 +52,16 @@ class Submission:
     imports: list[Import]
     defect: str | None
     receipt: str | None
+
+    def encode_bundle_data(self) -> bytes:
+        """Returns what follows the package in its bundle: the file, the imports, their proofs."""
+        data, proofs = self.content.generate_bytes(), b""
+        for item in self.imports:
+            segments = split_segments(item.content.generate_bytes())
+            tree = build_tree(segments)
+            data += b"".join(segments[index] for index in item.indices)
+            proofs += b"".join(encode_proof(tree, index) for index in item.indices)
+        return data + proofs
 
 
 @dataclass
@@ -120,6 +131,8 @@ class History:
     outages: list[Outage] = field(default_factory=list)
     faults: list[Fault] = field(default_factory=list)
     crashes: list[str] = field(default_factory=list)
+    # The encoding, in hex, of each package whose bundle was read, by its computed hash.
+    packages: dict[str, str] = field(default_factory=dict)
     # What `follow` printed over all its restarts, if it ran.
     followed_hashes: list[str] | None = None
     # After the last fault: a submission per core, and reads with R validators left.

@@ -33,6 +33,10 @@ def swap_content(history: History) -> None:
     certified[2].content = certified[-1].content
 
 
+def alter_packages(history: History) -> None:
+    history.packages = {key: "01" + package[2:] for key, package in history.packages.items()}
+
+
 def certify_invalid_package(history: History) -> None:
     get_certified(history)[3].defect = "unknown_root"
 
@@ -82,6 +86,7 @@ PACKAGE_MUTATIONS: Mutations = [
     (restart_signer, [packages.RESTART_RULE]),
     (alter_receipt, [packages.RECEIPT_VERIFIES]),
     (swap_content, [packages.ROOTS_MATCH]),
+    (alter_packages, [packages.REPORT_MATCHES]),
     (certify_invalid_package, [packages.INVALID_REFUSED]),
     (misreport_result, [packages.RESULT_MATCHES]),
     (reject_certified_package, [packages.FINAL_IS_TRUE, packages.VALID_NOT_REJECTED]),

@@ -18,6 +18,9 @@ def enter_namespaces() -> None:
         raise OSError(ctypes.get_errno(), f"unshare failed: {os.strerror(ctypes.get_errno())}")
     subprocess.run(["mount", "--make-rprivate", "/"], check=True)
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+
+
+def add_private_address() -> None:
     subprocess.run(["ip", "address", "add", PRIVATE_HOST, "dev", "lo"], check=True)
 
 

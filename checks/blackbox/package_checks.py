@@ -4,9 +4,11 @@ import re
 from collections import Counter, defaultdict
 
 from .history import Call, History, Read, Submission
+from .merkle import compute_segments_root, split_segments
 from .receipts import Receipt, Record, Verifier
+from .refine import compute_report
 from .verdict import Verdict
-from .wire import build_tree, format_hex, parse_hex, split_segments
+from .wire import compute_hash, format_hex, parse_hex
 
 RECEIPT_VERIFIES = "P1 receipt has 2 current guarantors and a quorum"
 ONE_REPORT = "P1 all answers name one report per package"
@@ -20,6 +22,7 @@ FOLLOWED_ONCE = "P2 follow prints each certified package once"
 EXPIRED_REFUSED = "P2 expired package is refused"
 REPAIRED = "P2 R validators suffice after repair"
 ROOTS_MATCH = "P3 segments root and mappings match the files"
+REPORT_MATCHES = "P3 report equals that of the reference refiner"
 INVALID_REFUSED = "P3 invalid package is never guaranteed"
 RESULT_MATCHES = "P5 result matches receipt; failure writes none"
 LISTED_WAS_SENT = "P5 listed package was sent"
@@ -37,6 +40,8 @@ INCOMPLETE_AUDIT_TEXT = "the audit is incomplete"
 FETCH_KINDS = ("file", "segments", "bundle")
 # A killed validator loses its unsaved running time, and must confirm the time again.
 RESTART_LAG_SLOTS = 2
+# Bounds the time of the check, because the reference codes only about 20 MB per second.
+MAX_REFINED_COUNT = 64
 
 
 def find_sent_hashes(submission: Submission) -> set[str]:
@@ -92,7 +97,7 @@ class PackageChecker:
             check_item(REPAIRED, read.actual == read.expected, describe_call(read.call))
         check_item(NO_CRASH, not history.crashes, history.crashes)
         self.verdict.require_items(RECEIPT_VERIFIES, READ_SUCCEEDS, LISTING_COMPLETE)
-        self.verdict.require_items(INVALID_REFUSED, VERIFY_DECIDES, FINAL_IS_TRUE)
+        self.verdict.require_items(INVALID_REFUSED, VERIFY_DECIDES, FINAL_IS_TRUE, REPORT_MATCHES)
         if self.profile.retention_slots < self.profile.fault_slots.stop:
             self.verdict.require_items(EXPIRED_REFUSED)
 
@@ -143,13 +148,21 @@ class PackageChecker:
 
         contents = [submission.content] + [item.content for item in submission.imports]
         root, *roots = [
-            build_tree(split_segments(item.generate_bytes()))[-1][0] for item in contents
+            compute_segments_root(split_segments(item.generate_bytes())) for item in contents
         ]
         pairs = zip(submission.imports, roots, strict=True)
         mappings = {parse_hex(item.package_hash): root for item, root in pairs if item.is_by_hash}
         check_item(
             ROOTS_MATCH, (report.segments_root, report.mappings) == (root, mappings), evidence
         )
+        package = self.history.packages.get(package_hash)
+        if package and self.verdict.item_counts[REPORT_MATCHES] < MAX_REFINED_COUNT:
+            counts = self.profile.recovery_threshold, self.profile.validator_count
+            data = submission.encode_bundle_data()
+            expected_report = compute_report(*counts, bytes.fromhex(package), data, mappings)
+            check_item(
+                REPORT_MATCHES, compute_hash(expected_report) == report.report_hash, evidence
+            )
 
         # A guarantor that was down when the package was first sent cannot have it in its log.
         send_time = self.first_send_times[package_hash]

@@ -1,21 +1,19 @@
-"""Prints the packages of core 0 as JSON lines, with the repository's Python client.
+"""Prints the packages of core 0 as JSON lines, with the installed Python client.
 
 Argument: `list` or `follow`."""
 
 import asyncio
-import importlib
 import json
 import sys
-from pathlib import Path
-from typing import Any
+
+import coreguard
 
 
-def print_guarantee(guarantee: Any) -> None:
+def print_guarantee(guarantee: coreguard.Guarantee) -> None:
     print(json.dumps({"package_hash": "0x" + guarantee.report.package_hash.hex()}), flush=True)
 
 
 async def print_packages(method: str) -> None:
-    coreguard = importlib.import_module("coreguard")
     network = coreguard.Network.load("network.json")
     async with coreguard.Client(network) as client:
         if method == "list":
@@ -27,5 +25,4 @@ async def print_packages(method: str) -> None:
 
 
 if __name__ == "__main__":
-    sys.path[0] = str(Path(__file__).parents[2] / "python/src")
     asyncio.run(print_packages(sys.argv[1]))

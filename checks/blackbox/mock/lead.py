@@ -2,16 +2,9 @@
 
 from dataclasses import replace
 
+from ..merkle import build_tree, encode_proof
 from ..scripted.trace import DISTRIBUTED
-from ..wire import (
-    SEGMENT_LEN,
-    build_tree,
-    compute_hash,
-    encode_compact,
-    encode_int,
-    encode_list,
-    encode_proof,
-)
+from ..wire import SEGMENT_LEN, compute_hash, encode_compact, encode_int, encode_list
 from .coalition import Coalition, Mock
 from .guarantor import (
     MAX_FORGED_EXPORT_COUNT,

@@ -4,8 +4,10 @@ import random
 from collections.abc import Iterable
 from dataclasses import dataclass, replace
 
+from ..merkle import compute_node, compute_shard_leaf, encode_justification
 from ..profiles import Profile
 from ..receipts import read_report
+from ..refine import read_context
 from ..wire import SEGMENT_LEN, Decoder, compute_hash, encode_compact, encode_int, encode_list
 
 
@@ -72,13 +74,6 @@ class Shard:
         return b"".join(encode_compact(len(part)) + part for part in parts)
 
 
-def read_context(decoder: Decoder) -> bytes:
-    start = decoder.offset
-    decoder.read_bytes(5 * 32 + 2 * 4)
-    decoder.read_list(decoder.read_hash)
-    return decoder.get_bytes_since(start)
-
-
 def read_guarantee(decoder: Decoder) -> Guarantee:
     start = decoder.offset
     report_hash = read_report(decoder).report_hash
@@ -134,33 +129,6 @@ def flip_bit(data: bytes, rng: random.Random) -> bytes:
     return bytes(altered)
 
 
-def compute_node(leaves: list[bytes]) -> bytes:
-    """Returns the root of a well-balanced tree, in which a lone leaf is not hashed."""
-    if len(leaves) == 1:
-        return leaves[0]
-    middle = (len(leaves) + 1) // 2
-    return compute_hash(b"node", compute_node(leaves[:middle]), compute_node(leaves[middle:]))
-
-
-def encode_justification(leaves: list[bytes], index: int) -> bytes:
-    if len(leaves) == 1:
-        return b""
-    middle = (len(leaves) + 1) // 2
-    halves = [leaves[:middle], leaves[middle:]]
-    sibling = compute_node(halves[index < middle])
-    path = encode_justification(halves[index >= middle], index % middle)
-    return bytes([{32: 0, 64: 1}.get(len(sibling), 2)]) + sibling + path
-
-
-def split_segment_shards(profile: Profile, data: bytes) -> list[bytes]:
-    shard_len = SEGMENT_LEN // profile.recovery_threshold
-    return [data[offset : offset + shard_len] for offset in range(0, len(data), shard_len)]
-
-
-def compute_segment_shard_root(profile: Profile, data: bytes) -> bytes:
-    return compute_node(split_segment_shards(profile, data)) if data else bytes(32)
-
-
 def generate_shards(
     profile: Profile, claims: Claims, rng: random.Random
 ) -> tuple[bytes, list[Shard]]:
@@ -172,9 +140,6 @@ def generate_shards(
         (rng.randbytes(bundle_shard_len), rng.randbytes(segment_count * SEGMENT_LEN // threshold))
         for _ in range(profile.validator_count)
     ]
-    leaves = [
-        compute_hash(bundle_shard) + compute_segment_shard_root(profile, segment_shards)
-        for bundle_shard, segment_shards in parts
-    ]
+    leaves = [compute_shard_leaf(threshold, *part) for part in parts]
     shards = [Shard(*part, encode_justification(leaves, index)) for index, part in enumerate(parts)]
     return compute_node(leaves), shards

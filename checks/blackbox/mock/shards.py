@@ -2,18 +2,11 @@
 
 from dataclasses import replace
 
+from ..merkle import compute_segment_shard_root, encode_justification, split_segment_shards
 from ..scripted.trace import DISTRIBUTED
 from ..wire import SEGMENT_LEN, Decoder, compute_hash, encode_int, encode_list
 from .coalition import NOT_FOUND, Handler, Request
-from .messages import (
-    Guarantee,
-    Shard,
-    compute_segment_shard_root,
-    encode_justification,
-    flip_bit,
-    read_guarantee,
-    split_segment_shards,
-)
+from .messages import Guarantee, Shard, flip_bit, read_guarantee
 from .transport import StreamError
 
 
@@ -44,7 +37,7 @@ async def falsify_shard(request: Request, erasure_root: bytes, shard_index: int)
     if request.variant == "altered proof":
         proof = shard.justification[:-1] + flip_bit(shard.justification[-1:], rng)
         return Shard(shard.bundle_shard, shard.segment_shards, proof)
-    parts = split_segment_shards(coalition.profile, shard.segment_shards)
+    parts = split_segment_shards(coalition.profile.recovery_threshold, shard.segment_shards)
     segment_shards = b"".join(flip_bit(part, rng) for part in parts)
     return Shard(flip_bit(shard.bundle_shard, rng), segment_shards, shard.justification)
 
@@ -55,7 +48,9 @@ async def answer_shard(request: Request) -> None:
     shard = await falsify_shard(request, decoder.read_hash(), decoder.read_int(2))
     if request.kind == 137:
         return request.send_reply(shard.bundle_shard, shard.segment_shards, shard.justification)
-    root = compute_segment_shard_root(request.coalition.profile, shard.segment_shards)
+    root = compute_segment_shard_root(
+        request.coalition.profile.recovery_threshold, shard.segment_shards
+    )
     request.send_reply(shard.bundle_shard, shard.justification + b"\0" + root)
 
 
@@ -65,7 +60,7 @@ async def answer_segment_shards(request: Request) -> None:
     data, proofs = b"", []
     while decoder.offset < len(decoder.data):
         shard = await falsify_shard(request, decoder.read_hash(), decoder.read_int(2))
-        parts = split_segment_shards(profile, shard.segment_shards)
+        parts = split_segment_shards(profile.recovery_threshold, shard.segment_shards)
         indices = [item % len(parts) for item in decoder.read_list(lambda: decoder.read_int(2))]
         data += b"\1" * (request.kind == 207) + b"".join(parts[index] for index in indices)
         if request.kind == 140:

@@ -9,8 +9,9 @@ from pathlib import Path
 from ..clients import Clients, take_file
 from ..cluster import Cluster
 from ..history import Content
+from ..merkle import build_tree, compute_segments_root, encode_proof, split_segments
 from ..package_checks import REJECTED_TEXT
-from ..wire import SEGMENT_LEN, build_tree, encode_proof, format_hex, parse_hex, split_segments
+from ..wire import SEGMENT_LEN, format_hex, parse_hex
 from .trace import Fetch, Trace, Work
 
 COMPUTE_PROGRAM = Path(__file__).parents[3] / "programs/blobs/compute.jam"
@@ -22,7 +23,7 @@ INTERRUPTION_SECS = 0.5
 
 
 def compute_root(segments: list[bytes]) -> str:
-    return format_hex(build_tree(segments)[-1][0])
+    return format_hex(compute_segments_root(segments))
 
 
 def mix_word(state: int, word: int) -> int:

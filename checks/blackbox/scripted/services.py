@@ -9,7 +9,8 @@ from typing import Any
 
 from ..cluster import BASE_PORT, COMMAND_TIMEOUT_SECS, Cluster
 from ..history import Call, Content
-from ..wire import format_hex, split_segments
+from ..merkle import split_segments
+from ..wire import format_hex
 from .builders import compute_root
 from .trace import Fetch, FollowerOutput, Trace
 
