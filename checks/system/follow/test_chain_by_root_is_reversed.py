@@ -1,0 +1,55 @@
+"""A follower of one core reverses two packages of a chain that imports only by segments root.
+
+Five packages of one slot export Y and Z on core 1, A and Z on core 0, and A on core 1. Each imports
+the root of the previous one. In the control the last exports B.
+"""
+
+import asyncio
+import json
+
+import coreguard
+
+from blackbox.wire import parse_hex
+from support import IS_CONTROL, require
+
+CHAIN_COUNT = 16
+STEPS = [(1, "Y"), (1, "Z"), (0, "A"), (0, "Z"), (1, "B" if IS_CONTROL else "A")]
+
+
+async def submit_chains(cluster):
+    """Returns the hashes of each chain's packages of core 0, and Python's order."""
+    network = coreguard.Network.load(cluster.network_path)
+    key = coreguard.load_key(cluster.directory / "builder-0.key")
+    pairs = []
+    async with coreguard.Client(network) as client:
+        for chain_index in range(CHAIN_COUNT):
+            slot, imports, hashes = int(cluster.get_slot()), [], []
+            for core, state in STEPS:
+                data = f"{state} {chain_index}".encode()
+                package = coreguard.build_package(
+                    network, key, core, data, imports=imports, anchor_slot=slot
+                )
+                report = (await client.submit_package(package)).report
+                hashes.append(package.hash)
+                imports = [coreguard.Import(report.segments_root, 0, False)]
+            pairs.append(hashes[2:4])
+            await asyncio.to_thread(cluster.sleep_slots, 2)
+        follower = client.follow_packages(coreguard.Cursor.create(network, [0]))
+        async with asyncio.timeout(60):
+            guarantees = [await anext(follower) for _ in range(2 * CHAIN_COUNT)]
+    return pairs, [each.report.package_hash for each in guarantees]
+
+
+def test_chain_by_root_is_reversed(cluster):
+    cluster.start(slot_ms=500)
+    pairs, python_order = asyncio.run(submit_chains(cluster))
+    lines = cluster.run_client("follow", "--core", 0, timeout_secs=10).stdout.splitlines()
+    cli_order = [parse_hex(json.loads(line)["package_hash"]) for line in lines]
+    require(sorted(cli_order) == sorted(python_order), "the followers returned different packages")
+    cli_count, python_count = (
+        sum(order.index(importer) < order.index(exporter) for exporter, importer in pairs)
+        for order in (cli_order, python_order)
+    )
+    assert not cli_count and (not python_count), (
+        f"of {CHAIN_COUNT} importers, `follow` returned {cli_count} and Python {python_count} before the only package that they can have imported from"
+    )

@@ -1,0 +1,46 @@
+"""As `test_one_new_shard_releases_predecessor`, while two other validators refill their disks.
+
+In the control, those two keep their disks.
+"""
+
+import shutil
+
+from support import IS_CONTROL, require, wait_until
+
+# Repair is then slower than the end of the tenure, as on a full disk at the default rate.
+SETTINGS = "repair_mbit = 1"
+
+
+def submit_package(cluster, byte_count):
+    result = cluster.submit_file(cluster.create_file(byte_count))
+    require(result.status == 0, f"the submission failed: {result.last_error}")
+
+
+def test_refills_release_predecessor(cluster):
+    cluster.start(slot_ms=500, epoch_slots=10, rotation_slots=5, horizon_epochs=3)
+    for _ in range(8):
+        submit_package(cluster, 4_000_000)
+    predecessor, successor = cluster.nodes[5], cluster.create_node()
+    cluster.nodes[5] = successor
+    for node in (predecessor, successor):
+        node.write_config(SETTINGS)
+    successor.start()
+    cluster.write_desired_state()
+    cluster.sleep_slots(16)
+
+    predecessor.stop()
+    predecessor.data_directory.rename(predecessor.directory / "volume")
+    cluster.start_nodes([predecessor])
+    submit_package(cluster, 1_000)
+    for node in cluster.nodes[:2]:
+        node.stop()
+        node.write_config(SETTINGS)
+        if not IS_CONTROL:
+            shutil.rmtree(node.data_directory)
+        node.start()
+    may_stop = wait_until(lambda: cluster.get_status()["replaced_may_stop"], 40, 2)
+    missing_count = successor.get_metric("missing_shards")
+    require(may_stop or cluster.get_status()["replaced_still_needed"], "no validator is replaced")
+    assert not (may_stop and missing_count), (
+        f"replaced_may_stop has {len(may_stop)} entries, and the successor lacks {missing_count} shards"
+    )

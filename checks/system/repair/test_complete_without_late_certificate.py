@@ -1,0 +1,43 @@
+"""Repair certifies an undecided package after its slot has closed: two of the three validators that
+excluded it lose their disks, one after the other. The network is 200,000 slots old.
+
+The third must get its shard within 80 slots, or be in `incomplete_validators`. In the control, the
+first outage leaves no undecided package.
+"""
+
+import shutil
+
+from support import IS_CONTROL, require, wait_until
+from support.split_report import create_split_report
+
+
+def test_complete_without_late_certificate(cluster):
+    cluster.start(slot_ms=500, horizon_epochs=360, age_secs=100_000)
+
+    def wait_until_complete():
+        is_complete = wait_until(lambda: not cluster.get_status()["incomplete_validators"], 60, 1)
+        require(is_complete, "the validators stay incomplete")
+
+    wait_until_complete()
+    _, holders = create_split_report(cluster, is_disk_detached=not IS_CONTROL)
+    for node in [node for node in cluster.nodes if node not in holders][:2]:
+        node.stop()
+        shutil.rmtree(node.data_directory)
+        cluster.start_nodes([node])
+        wait_until_complete()
+    # A resumed `submit` would make the validators look at the slot again.
+    arguments = ["list", "--core", 0, "--from-slot", int(cluster.get_slot()) - 500]
+    [package] = cluster.run_client(*arguments).fields["packages"]
+    cluster.run_client("receipt", "--package", package["package_hash"]).require_success()
+    first_slot = cluster.get_slot()
+    while cluster.get_slot() < first_slot + 80:
+        status = cluster.get_status()
+        fields = {
+            name: status[name] for name in ("live_count", "fewest_holders", "incomplete_validators")
+        }
+        if status["fewest_holders"] == 6:
+            print(f"{cluster.get_slot() - first_slot:.0f} slots after the receipt: {fields}")
+            return
+        cluster.sleep_slots(4)
+    require(status["fewest_holders"], "status sampled no package")
+    assert status["incomplete_validators"], f"80 slots after the receipt: {fields}"

@@ -1,0 +1,47 @@
+"""Runs each profile of the black-box check, and the checks of the rollup and the gateway."""
+
+import os
+import subprocess
+import sys
+
+import pytest
+
+from blackbox.profiles import PROFILES
+from support import BINARY, REPOSITORY, get_release_binary
+
+SEED = os.environ.get("SEED", "1")
+CI_PROFILE = "disks"
+# `upgrade` runs for each release, and `years-unassisted` has a test among the known issues.
+PROFILE_NAMES = [name for name in PROFILES if name not in ("upgrade", "years-unassisted")]
+RELEASES = (REPOSITORY / "checks/releases.txt").read_text().split()
+
+pytestmark = [pytest.mark.blackbox, pytest.mark.timeout(1800)]
+
+
+def mark_for_ci(values, ci_value):
+    return [pytest.param(each, marks=[pytest.mark.ci] * (each == ci_value)) for each in values]
+
+
+def run_python(*arguments):
+    return subprocess.run([sys.executable, *arguments], cwd=REPOSITORY / "checks").returncode
+
+
+@pytest.mark.parametrize("name", mark_for_ci(PROFILE_NAMES, CI_PROFILE))
+def test_profile(name):
+    if PROFILES[name].has_namespaces and os.geteuid() != 0:
+        pytest.skip("needs root, for network and mount namespaces")
+    assert run_python("-m", "blackbox", BINARY, name, "--seed", SEED) == 0
+
+
+@pytest.mark.parametrize("release", mark_for_ci(RELEASES, RELEASES[-1]))
+def test_upgrade(release):
+    options = ["--seed", SEED, "--previous-binary", get_release_binary(release)]
+    assert run_python("-m", "blackbox", BINARY, "upgrade", *options) == 0
+
+
+def test_gateway_with_an_independent_client():
+    assert run_python("alt_da.py", BINARY) == 0
+
+
+def test_example_rollup():
+    assert run_python("ledger.py", BINARY.parent, "--seed", SEED) == 0

@@ -1,0 +1,50 @@
+"""Runs each scenario of the testbed. Their bounds on latency need an otherwise idle host."""
+
+import os
+import subprocess
+import tomllib
+
+import pytest
+
+from support import BINARY, REPOSITORY, require
+from support.known_issues import EXPECTED_FAILURE, list_known_issue_paths
+
+SCENARIO_DIRECTORY = REPOSITORY / "scenarios"
+TESTBED = os.environ.get("COREGUARD_TESTBED", BINARY.with_name("coreguard-testbed"))
+FULL_VALIDATOR_COUNT = 1023
+SCENARIOS = [
+    pytest.param(path, id=path.stem, marks=[EXPECTED_FAILURE] * (path in list_known_issue_paths()))
+    for path in sorted(SCENARIO_DIRECTORY.rglob("*.toml"))
+]
+
+pytestmark = [pytest.mark.idle_host, pytest.mark.timeout(3600)]
+
+
+def run_scenario(path, *options):
+    """Returns whether all checks of the scenario hold."""
+    scenario = tomllib.loads(path.read_text())
+    if scenario["hardware"] == "cluster":
+        pytest.skip("needs a cluster of machines")
+    if scenario["cluster"]["validators"] == FULL_VALIDATOR_COUNT:
+        with open("/proc/meminfo") as lines:
+            [available_kib] = [int(line.split()[1]) for line in lines if "MemAvailable" in line]
+        if len(os.sched_getaffinity(0)) < 32 or available_kib < 80 << 20:
+            pytest.skip("needs 32 CPUs and 80 GiB of available memory")
+    command = [TESTBED, "run", path, *options]
+    status = subprocess.run(command).returncode
+    require(status in (0, 1), f"the testbed did not run the scenario, and exited with {status}")
+    return status == 0
+
+
+@pytest.mark.parametrize("path", SCENARIOS)
+def test_scenario(path):
+    # Streams carry parity only in datagrams of the Internet's size.
+    options = ["--mtu", "1452"] if path.stem.startswith("regions-") else []
+    assert run_scenario(path, *options)
+
+
+@pytest.mark.ci
+def test_invariants_hold_at_full_count():
+    """Overload at 1,023 processes appears in no smaller run."""
+    path = SCENARIO_DIRECTORY / "full-count.toml"
+    assert run_scenario(path, "--slots", "9", "--invariants-only")
