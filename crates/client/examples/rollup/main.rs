@@ -64,8 +64,11 @@ pub async fn run_rollup(args: Args) -> Result<State> {
     let network_json = fs::read_to_string(&args.network).context("cannot read --network")?;
     let config = ClientConfig::bind(Network::from_json(&network_json)?)?;
     let bootstrap_peers = args.bootstrap_peers.clone();
-    let client = Client::new(ClientConfig { bootstrap_peers, ..config })?;
+    run_with_client(args, Client::new(ClientConfig { bootstrap_peers, ..config })?).await
+}
 
+/// As [`run_rollup`], with a `client` of the network that `args` names.
+pub async fn run_with_client(args: Args, client: Client) -> Result<State> {
     fs::create_dir_all(&args.directory)?;
     let lock = fs::File::open(&args.directory)?;
     lock.try_lock().context("another process is using --dir")?;

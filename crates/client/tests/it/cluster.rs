@@ -140,6 +140,19 @@ impl Genesis {
         Self::with_simulation(parameters, programs, None)
     }
 
+    /// As [`Self::with_programs`], in virtual time. The test's runtime must start paused.
+    pub fn new_simulated(parameters: Parameters, programs: Vec<ProgramId>) -> Self {
+        enable_inline_execution();
+        let simulation = Simulation {
+            links: simulation::Network::new(1),
+            clock: Arc::new(TokioClock::new(SIMULATED_GENESIS_TIME)),
+            host_count: AtomicU16::new(0),
+        };
+        let genesis_time_ms = SIMULATED_GENESIS_TIME.as_millis() as u64;
+        let parameters = Parameters { genesis_time_ms, ..parameters };
+        Self::with_simulation(parameters, programs, Some(simulation))
+    }
+
     fn with_simulation(
         parameters: Parameters,
         programs: Vec<ProgramId>,
@@ -193,16 +206,7 @@ impl Cluster {
     /// As [`Self::start`], in virtual time, for a test whose steps must fall into certain slots. The
     /// test's runtime must start paused.
     pub async fn start_simulated(parameters: Parameters) -> Self {
-        enable_inline_execution();
-        let simulation = Simulation {
-            links: simulation::Network::new(1),
-            clock: Arc::new(TokioClock::new(SIMULATED_GENESIS_TIME)),
-            host_count: AtomicU16::new(0),
-        };
-        let genesis_time_ms = SIMULATED_GENESIS_TIME.as_millis() as u64;
-        let parameters = Parameters { genesis_time_ms, ..parameters };
-        let genesis =
-            Genesis::with_simulation(parameters, ProgramId::get_builtins(), Some(simulation));
+        let genesis = Genesis::new_simulated(parameters, ProgramId::get_builtins());
         Self::start_with_refiner(genesis, Arc::new(BuiltinRefiner)).await
     }
 

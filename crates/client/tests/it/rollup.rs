@@ -12,7 +12,7 @@ use coreguard_client::{Cursor, PackageBuilder, Source, authority::ProgramId};
 use coreguard_coding::hash_many;
 use coreguard_protocol::{CodeHash, Parameters, Receipt, RootIdentifier, Slot, hex::to_hex};
 use coreguard_refine::{BuiltinRefiner, ItemInput, ItemOutput, RefineFailure, Refiner};
-use example::{Args, run_rollup, sequencer::build_block, state::SUPPLY};
+use example::{Args, run_rollup, run_with_client, sequencer::build_block, state::SUPPLY};
 use futures::future::try_join;
 use tokio::time::timeout;
 
@@ -120,12 +120,12 @@ impl Refiner for FalseHeightRefiner {
     }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn follower_skips_false_reports_of_the_next_height_and_of_a_far_one() {
     let code_hash = hash_many(&[include_bytes!("../../../../programs/blobs/ledger.jam")])[0].into();
     let programs = [ProgramId::get_builtins(), vec![ProgramId(code_hash)]].concat();
     let genesis =
-        Genesis::with_programs(Parameters { rotation_slots: 4, ..get_parameters(6) }, programs);
+        Genesis::new_simulated(Parameters { rotation_slots: 4, ..get_parameters(6) }, programs);
     let cluster = Cluster::start_with_refiner(genesis, Arc::new(FalseHeightRefiner)).await;
     let (client, root, key) = (&cluster.client, cluster.directory.path(), get_builder_key());
     for height in [1_u64, 100] {
@@ -146,9 +146,10 @@ async fn follower_skips_false_reports_of_the_next_height_and_of_a_far_one() {
         while read_open_slot() <= Some(slot) {
             client.wait_for_slot(client.get_current_slot() + 1).await;
         }
-        run_rollup(args.clone()).await
+        run_with_client(args.clone(), cluster.genesis.create_client(1)).await
     };
-    let follower = run_rollup(Args { key: None, follow, directory, ..args.clone() });
+    let follower_args = Args { key: None, follow, directory, ..args.clone() };
+    let follower = run_with_client(follower_args, cluster.genesis.create_client(2));
     let states = timeout(Duration::from_secs(300), try_join(sequencer, follower)).await;
     let (expected, actual) = states.unwrap().unwrap();
     assert_eq!(actual, expected);

@@ -145,6 +145,25 @@ fn worker_is_confined_and_stops_continues_and_ends_with_its_control() {
     assert_eq!(result.unwrap_err().0, "cancelled");
 }
 
+/// A guarantor pauses the programs of its earlier core, whose workers stay alive.
+#[test]
+fn paused_workers_do_not_block_another_program() {
+    let controls = Vec::from_iter((0..9).map(|_| RefineControl::default()));
+    let bundle = build_bundle(&[build_pages_loop()]);
+    thread::scope(|scope| {
+        for control in &controls {
+            scope.spawn(|| Pvm::new(&bundle, control, PvmConfig::default()).refine_item(0));
+            let worker_id = wait_for_execution(control);
+            control.pause();
+            wait_until(|| read_status(worker_id, "State").filter(|state| state == "T"));
+        }
+        let output = run_during(Item::from_source("a1 = 0; ret"), PvmConfig::default(), |_| ());
+        let paused_count = controls.iter().filter_map(RefineControl::get_worker_id).count();
+        controls.iter().for_each(RefineControl::cancel);
+        assert_eq!((output.unwrap().result, paused_count), (Ok(vec![]), controls.len()));
+    });
+}
+
 #[test]
 fn pause_before_the_greeting_stops_the_worker() {
     let (bundle, control) = (build_bundle(&[build_pages_loop()]), RefineControl::default());

@@ -1,7 +1,5 @@
 //! The checker can fail: each test breaks real validators on purpose, and the run must notice.
 
-use std::{sync::LazyLock, thread};
-
 use coreguard_testbed::{
     RunOptions, checker::Check, cluster::Deployment, report::Report, run_scenario,
     summary::Summary, validator::Sabotage,
@@ -10,25 +8,6 @@ use coreguard_testbed::{
 const SIGNERS_ERROR: &str = "needs two or three distinct signers";
 
 const POWER_LOSS: &str = "{ kind = 'power_loss', slots = [3.5, 100], pick = 'all' }";
-const CASES: [(Option<Sabotage>, &str); 6] = [
-    (None, POWER_LOSS),
-    (Some(Sabotage::SignsTwice), ""),
-    (Some(Sabotage::AssuresBeforeFsync), POWER_LOSS),
-    (Some(Sabotage::UsesUnverifiedImports), ""),
-    (Some(Sabotage::ReportsOneSignature), ""),
-    (Some(Sabotage::RefusesGuaranteed), ""),
-];
-
-/// The runs mostly wait for their slots, so they overlap however few threads run the tests.
-static RUNS: LazyLock<[(Summary, Report); 6]> = LazyLock::new(|| {
-    let runs =
-        CASES.map(|(sabotage, faults)| thread::spawn(move || run_sabotaged(sabotage, faults)));
-    runs.map(|run| run.join().unwrap())
-});
-
-fn get_run(sabotage: Option<Sabotage>) -> &'static (Summary, Report) {
-    &RUNS[CASES.iter().position(|case| case.0 == sabotage).unwrap()]
-}
 
 /// Runs two rollups that import their own exports. `faults` has inline tables.
 #[tokio::main]
@@ -69,43 +48,50 @@ fn assert_violation(report: &Report, invariant: u32, expected_text: &str) {
 
 #[test]
 fn intact_validators_pass_the_same_checks() {
-    let (_, report) = get_run(None);
-    assert!([1, 2, 3, 5].iter().all(|&number| get_invariant(report, number).is_passed), "{report}");
+    let (_, report) = run_sabotaged(None, POWER_LOSS);
+    assert!(
+        [1, 2, 3, 5].iter().all(|&number| get_invariant(&report, number).is_passed),
+        "{report}"
+    );
 }
 
 #[test]
 fn second_signature_violates_invariant_1() {
-    assert_violation(&get_run(Some(Sabotage::SignsTwice)).1, 1, "after report");
+    assert_violation(&run_sabotaged(Some(Sabotage::SignsTwice), "").1, 1, "after report");
 }
 
 #[test]
 fn assurance_before_fsync_violates_invariant_2_in_a_power_loss() {
-    assert_violation(&get_run(Some(Sabotage::AssuresBeforeFsync)).1, 2, "has no shard");
+    assert_violation(
+        &run_sabotaged(Some(Sabotage::AssuresBeforeFsync), POWER_LOSS).1,
+        2,
+        "has no shard",
+    );
 }
 
 #[test]
 fn report_of_unverified_imports_violates_invariant_3() {
-    let (_, report) = get_run(Some(Sabotage::UsesUnverifiedImports));
-    assert_violation(report, 3, "but the bundle gives report");
+    let (_, report) = run_sabotaged(Some(Sabotage::UsesUnverifiedImports), "");
+    assert_violation(&report, 3, "but the bundle gives report");
 }
 
 #[test]
 fn client_reports_no_success_for_a_guarantee_with_one_signature() {
-    let (summary, report) = get_run(Some(Sabotage::ReportsOneSignature));
+    let (summary, report) = run_sabotaged(Some(Sabotage::ReportsOneSignature), "");
     let mut events = summary.packages.iter().flat_map(|package| &package.events);
     assert!(events.any(|(_, event)| event.contains(SIGNERS_ERROR)), "{report}");
     for package in &summary.packages {
         assert_eq!((package.guarantee_ms, package.receipt_ms), (None, None));
     }
-    assert_violation(report, 1, SIGNERS_ERROR);
+    assert_violation(&report, 1, SIGNERS_ERROR);
 }
 
 #[test]
 fn client_reports_no_rejection_when_guarantors_refuse_a_guaranteed_package() {
-    let (summary, report) = get_run(Some(Sabotage::RefusesGuaranteed));
+    let (summary, report) = run_sabotaged(Some(Sabotage::RefusesGuaranteed), "");
     let mut events = summary.packages.iter().flat_map(|package| &package.events);
     assert!(events.any(|(_, event)| event.contains("reason code 6")), "{report}");
-    assert!(get_invariant(report, 5).is_passed, "{report}");
+    assert!(get_invariant(&report, 5).is_passed, "{report}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
