@@ -9,3 +9,5 @@ An independent tester of the operator's tools found it, with `operator/half_writ
 **Test.** `file_that_is_being_rewritten_is_not_signed`.
 
 **Cost and limits.** An edit, and a `--once` that makes one, take 3 s longer. A write that stops for longer is byte for byte a deliberate removal, so nothing can tell them apart. The guide says to save by renaming.
+
+**Replaced.** `bug-dead-writer-revokes-rollups.md` has the fix that made this one unnecessary.

@@ -11,3 +11,5 @@ It was the known limit of `bug-half-written-state-revokes-rollups.md`. That bug'
 **Test.** `prefix_is_not_signed_while_its_writer_pauses` and `both_methods_detect_a_writer_until_it_closes_the_file`.
 
 **Cost and limits.** One scan of `/proc` per attempt to adopt a removal. A writer that closes the file after a prefix, because it dies or appends in steps, leaves exactly what a deliberate removal leaves, so no fix exists. Only the 3 s protect against a writer on another host, one of another user that paused before the authority started, or any writer on a system other than Linux.
+
+**Replaced.** `bug-dead-writer-revokes-rollups.md` has the fix that made this one unnecessary.

@@ -138,6 +138,8 @@ class Cluster:
         self.authority_key_file = "authority.key"
         self.builder_key = self.generate_key("builder.key")["ed25519"]
         self.further_builder_keys: list[str] = []
+        # Each builder key that a desired state has listed so far.
+        self.past_builder_keys: set[str] = set()
         self.builder_cores = list(range(self.profile.core_count))
         # Text of the desired-state file.
         self.further_entries = ""
@@ -184,11 +186,14 @@ class Cluster:
         self.exit_stack.close()
 
     def write_desired_state(self, nodes: list[Node], next_key: Any = None) -> None:
-        text = ""
+        builder_keys = [self.builder_key, *self.further_builder_keys]
+        self.past_builder_keys.update(builder_keys)
+        revoked_keys = sorted(self.past_builder_keys.difference(builder_keys))
+        text = f"revoked = {revoked_keys}\n" if revoked_keys else ""
         if next_key:
             text += f'next_authority = "{next_key["ed25519"]}"\n'
             text += f'next_authority_proof = "{next_key["next_authority_proof"]}"\n'
-        for key in [self.builder_key, *self.further_builder_keys]:
+        for key in builder_keys:
             text += f'[[rollups]]\nbuilder = "{key}"\ncores = {self.builder_cores}\n'
         text += self.further_entries
         path = self.directory / "desired-state.new"

@@ -15,8 +15,9 @@ def test_authority_started_first_ignores_edit(cluster):
     cluster.authority.wait()
     for node in cluster.nodes:
         node.stop()
+    revoked_key = cluster.builders[0]["ed25519"]
     cluster.builders = [cluster.generate_key("builder-1.key")]
-    cluster.write_desired_state()
+    cluster.write_desired_state(f'revoked = ["{revoked_key}"]\n')
     cluster.sleep_slots(55)
     if not IS_CONTROL:
         cluster.start_authority()

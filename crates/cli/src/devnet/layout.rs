@@ -153,6 +153,7 @@ impl Layout {
             programs: ProgramId::get_builtins(),
             next_authority: None,
             next_authority_proof: None,
+            revoked: Vec::new(),
             rollups,
             validators,
         };

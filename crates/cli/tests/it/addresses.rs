@@ -161,7 +161,9 @@ fn status_shows_a_signed_change_of_the_rollups_before_it_takes_effect() {
     assert_eq!(before["pending_rollups"], json!([]));
 
     let state = fs::read_to_string(workspace.get_path("desired.toml")).unwrap();
-    workspace.write_file("desired.toml", state.replace("cores = [0]", "cores = [1]"));
+    let revoked = &workspace.run_json("show-key --key builder.key --cores 0")["authorizer_hashes"];
+    let state = state.replace("cores = [0]", "cores = [1]");
+    workspace.write_file("desired.toml", format!("revoked = {revoked}\n{state}"));
     let sign =
         format!("network authority --network network.json {PLAN} --once --horizon-epochs 99");
     wait_until(|| workspace.run_command(&sign).status.success());

@@ -13,12 +13,10 @@ use coreguard_protocol::{
 };
 use coreguard_refine::{BuilderAuthorizer, Program, get_pvm_code_hash};
 use jam_std_common::bandersnatch;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, de::Error as _};
 use serde_with::{DeserializeFromStr, SerializeDisplay, serde_as};
 
-use super::Target;
-
-use super::resolver::Lookup;
+use super::{Removals, Target, UNLIMITED, resolver::Lookup};
 
 /// A record that fits no message could be signed but never sent, and receipts embed several.
 const MAX_ROSTER_LEN: usize = MAX_RECORD_LIST_LEN / 8;
@@ -37,6 +35,10 @@ pub struct DesiredState<V = Validator> {
     /// That key's [proof of possession](super::prove_possession).
     #[serde_as(as = "Option<Hex>")]
     pub next_authority_proof: Option<Signature>,
+    /// What the schedule may lose: each is a builder's key, or its authorizer hash on one core.
+    #[serde_as(as = "Vec<Hex>")]
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub revoked: Vec<[u8; 32]>,
     /// Who may submit to which cores.
     #[serde(default)]
     pub rollups: Vec<Rollup>,
@@ -66,8 +68,17 @@ pub struct Rollup {
     pub builder: Public,
     /// Its own core and any fallback cores.
     pub cores: Vec<CoreIndex>,
-    /// Its limit on each of `cores`.
+    /// Its limit on each of `cores`. [`UNLIMITED`] removes a limit that the schedule has.
+    #[serde(default, deserialize_with = "deserialize_quota")]
     pub quota: Option<Quota>,
+}
+
+fn deserialize_quota<'de, D: Deserializer<'de>>(input: D) -> Result<Option<Quota>, D::Error> {
+    let mut table = toml::Table::deserialize(input)?;
+    for (_, limit) in table.iter_mut().filter(|(_, limit)| limit.as_str() == Some("unlimited")) {
+        *limit = UNLIMITED.get().into();
+    }
+    table.try_into().map(Some).map_err(|error| D::Error::custom(error.to_string().trim_end()))
 }
 
 /// A code hash, written as hexadecimal text or as the name of a built-in program.
@@ -84,6 +95,12 @@ pub enum DesiredStateError {
     UnknownCore { builder: Public, core: CoreIndex, core_count: CoreIndex },
     #[error("builder {} lists core {core} twice, with different quotas", to_hex(.builder))]
     ConflictingQuotas { builder: Public, core: CoreIndex },
+    #[error("builder {} lists core {core}, but is in `revoked`; delete one of the two", to_hex(.builder))]
+    RevokedRollup { builder: Public, core: CoreIndex },
+    #[error("it may be truncated, because it omits {0}")]
+    Omission(String),
+    #[error("it may be truncated, because it ends in a number; end its last line with a newline")]
+    UnterminatedNumber,
     #[error(
         "validator {index} has address {address}, but needs an IP and port that peers can dial"
     )]
@@ -105,6 +122,16 @@ pub enum DesiredStateError {
 }
 
 impl DesiredState<ValidatorEntry> {
+    pub(super) fn parse(text: &str) -> Result<Self, DesiredStateError> {
+        let state = toml::from_str(text)?;
+        // A number is the only value whose prefix is valid, and one more digit then changes it.
+        let extended = format!("{text}0").parse::<toml::Table>();
+        if extended.is_ok_and(|extended| text.parse() != Ok(extended)) {
+            return Err(DesiredStateError::UnterminatedNumber);
+        }
+        Ok(state)
+    }
+
     pub(super) fn list_addresses(&self) -> Vec<HostPort> {
         self.validators.iter().map(|entry| entry.address.clone()).collect()
     }
@@ -133,7 +160,8 @@ impl DesiredState<ValidatorEntry> {
         lookups: Vec<Lookup>,
         scheduled: &[Validator],
     ) -> Result<DesiredState, DesiredStateError> {
-        let Self { programs, next_authority, next_authority_proof, rollups, validators } = self;
+        let Self { programs, next_authority, next_authority_proof, revoked, rollups, validators } =
+            self;
         let apply_lookup = |(index, (entry, lookup)): (usize, (_, Lookup))| {
             let ValidatorEntry { ed25519, bandersnatch, address } = entry;
             // A successor takes the IP version of its predecessor.
@@ -164,21 +192,28 @@ impl DesiredState<ValidatorEntry> {
         };
         let entries = validators.into_iter().zip(lookups).enumerate();
         let validators = entries.map(apply_lookup).collect::<Result<_, _>>()?;
-        Ok(DesiredState { programs, next_authority, next_authority_proof, rollups, validators })
+        Ok(DesiredState {
+            programs,
+            next_authority,
+            next_authority_proof,
+            revoked,
+            rollups,
+            validators,
+        })
     }
 }
 
 impl DesiredState {
     /// Parses the text of a desired-state file. It blocks while it resolves DNS names.
     pub fn from_toml(text: &str) -> Result<Self, DesiredStateError> {
-        let state = toml::from_str::<DesiredState<ValidatorEntry>>(text)?;
+        let state = DesiredState::parse(text)?;
         let lookups = state.resolve_blocking();
         state.apply_lookups(lookups, &[])
     }
 
     /// Returns the rollups in the text of a desired-state file, and resolves no DNS name.
     pub fn parse_rollups(text: &str) -> Result<Vec<Rollup>, DesiredStateError> {
-        Ok(toml::from_str::<DesiredState<ValidatorEntry>>(text)?.rollups)
+        Ok(DesiredState::parse(text)?.rollups)
     }
 
     /// Returns the text of a desired-state file.
@@ -189,24 +224,42 @@ impl DesiredState {
     /// Returns the roster and the next authority that the state describes.
     pub fn to_target(&self, parameters: &Parameters) -> Result<Target, DesiredStateError> {
         let Self { next_authority, next_authority_proof, .. } = *self;
-        let roster = Arc::new(self.to_roster(parameters)?);
-        Ok(Target { roster, next_authority, next_authority_proof })
+        let (roster, removals) = self.build_roster(parameters)?;
+        Ok(Target { roster: Arc::new(roster), next_authority, next_authority_proof, removals })
     }
 
     /// Returns the roster that the state describes. The order of rollups and programs is irrelevant.
     pub fn to_roster(&self, parameters: &Parameters) -> Result<Roster, DesiredStateError> {
+        Ok(self.build_roster(parameters)?.0)
+    }
+
+    fn build_roster(
+        &self,
+        parameters: &Parameters,
+    ) -> Result<(Roster, Removals), DesiredStateError> {
         let core_count = parameters.core_count();
+        let mut removals = Removals::default();
+        for &value in &self.revoked {
+            let builder = value.into();
+            let hashes = (0..core_count).map(|core| BuilderAuthorizer { core, builder }.hash());
+            removals.revoked_authorizers.extend(hashes.chain([value.into()]));
+        }
         let mut authorizers = vec![Vec::new(); core_count.into()];
         let mut quotas = BTreeMap::new();
         for &Rollup { builder, ref cores, quota } in &self.rollups {
             for &core in cores {
                 let hash = BuilderAuthorizer { core, builder }.hash();
+                // Otherwise a prefix without this entry would be a valid revocation.
+                if removals.revoked_authorizers.contains(&hash) {
+                    return Err(DesiredStateError::RevokedRollup { builder, core });
+                }
                 if quotas.insert(hash, quota).is_some_and(|other| other != quota) {
                     return Err(DesiredStateError::ConflictingQuotas { builder, core });
                 }
+                let quota = removals.lift_limits(hash, quota.unwrap_or_default());
                 (authorizers.get_mut(usize::from(core)))
                     .ok_or(DesiredStateError::UnknownCore { builder, core, core_count })?
-                    .extend([hash].into_iter().chain(quota.unwrap_or_default().to_entry(hash)));
+                    .extend([hash].into_iter().chain(quota.to_entry(hash)));
             }
         }
         let roster = Roster {
@@ -231,7 +284,7 @@ impl DesiredState {
             }
         }
         report_oversubscribed_cores(&roster);
-        Ok(roster)
+        Ok((roster, removals))
     }
 
     /// A wrong address cannot be corrected for the epochs that are already signed.

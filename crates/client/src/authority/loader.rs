@@ -13,13 +13,9 @@ use super::{
     preview::list_changes,
     resolver::resolve_addresses,
     target::{parse_state, read_state_file},
-    writers::WriterDetector,
 };
 use crate::Client;
 
-/// How long a file must stay unchanged before it changes the schedule. A file that is being
-/// rewritten in place is often valid without its last entries.
-const SETTLE_DURATION: Duration = Duration::from_secs(3);
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// What the authority follows.
@@ -46,7 +42,7 @@ impl LoadedState {
     /// Drops a target that a later record has made invalid, as an interrupted proposal can. No further
     /// record could be signed for it.
     pub fn revalidate_target(self, schedule: &Schedule) -> Self {
-        match self.target.as_ref().map(|target| target.check_indices(schedule)) {
+        match self.target.as_ref().map(|target| target.check_roster(schedule)) {
             Some(Err(error)) => {
                 let error = self.error.or(Some(format_error(&error.into())));
                 Self { error, ..Self::default() }
@@ -67,7 +63,6 @@ pub(super) struct Loader<'a> {
     loaded_version: Option<(String, u32)>,
     /// The contents of a `path` that is not a regular file. A second read of a pipe is empty, or blocks.
     piped_text: Option<String>,
-    writer_detector: WriterDetector,
 }
 
 impl<'a> Loader<'a> {
@@ -80,7 +75,6 @@ impl<'a> Loader<'a> {
             is_schedule_fetched: false,
             loaded_version: None,
             piped_text: None,
-            writer_detector: WriterDetector::default(),
         }
     }
 
@@ -88,13 +82,12 @@ impl<'a> Loader<'a> {
     pub async fn follow_file(&mut self, state: &watch::Sender<LoadedState>) -> Infallible {
         loop {
             sleep(POLL_INTERVAL).await;
-            self.writer_detector.read_events(self.path);
             let epoch = self.client.get_current_epoch_index();
             let version = self.read_text().ok().map(|text| (text, epoch));
             if version.is_some() && version == self.loaded_version {
                 continue;
             }
-            match self.load_settled().await {
+            match self.load_file().await {
                 Ok(target) => {
                     if state.borrow().target.as_ref() != Some(&target) {
                         let first_epoch = self.client.schedule.end_epoch();
@@ -111,32 +104,13 @@ impl<'a> Loader<'a> {
         }
     }
 
-    /// As [`Self::load_text`], for a version of the file that changes nothing or has stopped changing.
-    pub async fn load_settled(&mut self) -> Result<Target, AuthorityError> {
+    /// Calls [`Self::load_text`] for the file's current contents.
+    pub async fn load_file(&mut self) -> Result<Target, AuthorityError> {
         self.loaded_version = None;
-        self.writer_detector.read_events(self.path);
-        loop {
-            let (text, epoch) = (self.read_text()?, self.client.get_current_epoch_index());
-            let settle_timer = sleep(SETTLE_DURATION);
-            let target = self.load_text(&text).await?;
-            // The end of a pipe shows that the text is complete.
-            if self.piped_text.is_some() {
-                self.loaded_version = Some((text, epoch));
-                return Ok(target);
-            }
-            if !target.is_reached(&self.client.schedule) {
-                settle_timer.await;
-            }
-            if target.has_removals(&self.client.schedule)
-                && self.writer_detector.has_writer(self.path).await
-            {
-                return Err(AuthorityError::UnfinishedWrite(self.path.into()));
-            }
-            if self.read_text()? == text {
-                self.loaded_version = Some((text, epoch));
-                return Ok(target);
-            }
-        }
+        let (text, epoch) = (self.read_text()?, self.client.get_current_epoch_index());
+        let target = self.load_text(&text).await?;
+        self.loaded_version = Some((text, epoch));
+        Ok(target)
     }
 
     fn read_text(&mut self) -> Result<String, AuthorityError> {
@@ -160,9 +134,9 @@ impl<'a> Loader<'a> {
             quorum_check = self.fetch_schedule(&roster).await;
             self.is_schedule_fetched = quorum_check.is_ok();
         }
-        match Target::build(self.path, state, lookups, &self.client.schedule, self.own_key) {
+        match Target::build(self.path, text, state, lookups, &self.client.schedule, self.own_key) {
             Err(error) if !error.is_transient() => Err(error),
-            // Addresses, IP versions and removals all depend on the last record.
+            // Addresses, IP versions and omissions all depend on the last record.
             result => quorum_check.and(result),
         }
     }
@@ -192,13 +166,13 @@ impl<'a> Loader<'a> {
 }
 
 impl AuthorityError {
-    /// Returns whether loading the same desired state may succeed later.
+    /// Returns whether loading the same desired state may succeed later, or with newer records.
     pub(super) fn is_transient(&self) -> bool {
+        use DesiredStateError::{Omission, UnresolvedAddress};
         matches!(
             self,
             Self::BelowQuorum { .. }
-                | Self::UnfinishedWrite(_)
-                | Self::DesiredState { source: DesiredStateError::UnresolvedAddress { .. }, .. }
+                | Self::DesiredState { source: UnresolvedAddress { .. } | Omission(_), .. }
         )
     }
 }

@@ -10,10 +10,10 @@ mod loader;
 mod plan;
 mod preview;
 mod proposals;
+mod removals;
 mod replacements;
 mod resolver;
 mod target;
-mod writers;
 
 use std::{
     fs::{self, File, TryLockError},
@@ -36,6 +36,7 @@ use exchange::{Answer, count_indices, get_median_time};
 use loader::{LoadedState, Loader};
 pub use plan::Planner;
 pub use preview::Change;
+pub use removals::{Removals, UNLIMITED};
 use replacements::{Holders, list_replaced};
 pub use target::{Target, prove_possession};
 use tokio::{sync::watch, time::sleep};
@@ -62,8 +63,8 @@ pub enum AuthorityError {
     ForeignRecords { path: PathBuf, source: ScheduleError },
     #[error("{path} is invalid")]
     DesiredState { path: PathBuf, source: DesiredStateError },
-    #[error("{0} would remove entries, but is still open for writing; close it, or save it again")]
-    UnfinishedWrite(PathBuf),
+    #[error("the desired state cannot follow the last record")]
+    Target(#[from] DesiredStateError),
     #[error("the target roster is invalid: {0}")]
     Roster(#[from] RosterError),
     #[error("the network's authority is {}, but this key is {}; use the current authority's key", to_hex(.expected), to_hex(.actual))]
@@ -166,14 +167,15 @@ impl Authority {
     /// Reads a desired-state file, and checks it against the records that are known so far. It asks
     /// no validator, and blocks while it resolves DNS names.
     pub fn load_target(&self, path: &Path) -> Result<Target, AuthorityError> {
-        let state = target::parse_state(path, &target::read_state_file(path)?)?;
+        let text = target::read_state_file(path)?;
+        let state = target::parse_state(path, &text)?;
         let lookups = state.resolve_blocking();
-        Target::build(path, state, lookups, &self.client.schedule, self.key.public())
+        Target::build(path, &text, state, lookups, &self.client.schedule, self.key.public())
     }
 
     /// Calls [`Self::advance`] for the file at `desired_state_path`.
     pub async fn run_once(&mut self, desired_state_path: &Path) -> Result<(), AuthorityError> {
-        let target = self.create_loader(desired_state_path).load_settled().await?;
+        let target = self.create_loader(desired_state_path).load_file().await?;
         self.advance(&target).await
     }
 
@@ -183,7 +185,7 @@ impl Authority {
     /// stop the network.
     pub async fn run(&mut self, desired_state_path: &Path) -> Result<(), AuthorityError> {
         let mut loader = self.create_loader(desired_state_path);
-        let state = watch::Sender::new(match loader.load_settled().await {
+        let state = watch::Sender::new(match loader.load_file().await {
             Ok(target) => LoadedState::from_target(target),
             Err(error) if error.is_transient() => {
                 let mut state = LoadedState::default();
@@ -305,7 +307,7 @@ impl Authority {
                 break;
             };
             // The previous iteration may have signed an interrupted proposal for another target.
-            target.check_indices(schedule)?;
+            target.check_roster(schedule)?;
             let record = self.client.propose_record(&self.key, record, answers).await?;
             let deferred_indices = list_replaced(&record.roster, &target.roster);
             if !deferred_indices.is_empty() {
@@ -401,7 +403,7 @@ fn check_answers(
     if !is_handing_over {
         check_key(schedule, own_key)?;
     }
-    target.check_indices(schedule)?;
+    target.check_roster(schedule)?;
     target.check_next_authority(schedule, own_key)?;
     Ok(parameters.get_epoch_index(parameters.get_slot(time)))
 }

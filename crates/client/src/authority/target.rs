@@ -9,8 +9,8 @@ use coreguard_protocol::{
 use coreguard_runtime::read_limited_text;
 
 use super::{
-    AuthorityError, DesiredState, desired_state::ValidatorEntry, replacements::list_replaced,
-    resolver::Lookup,
+    AuthorityError, DesiredState, DesiredStateError, Removals, desired_state::ValidatorEntry,
+    replacements::list_replaced, resolver::Lookup,
 };
 
 /// What the authority moves the schedule towards.
@@ -22,6 +22,8 @@ pub struct Target {
     pub next_authority: Option<Public>,
     /// The result of [`prove_possession`] for that key.
     pub next_authority_proof: Option<Signature>,
+    /// What `roster` may lack of the last record.
+    pub removals: Removals,
 }
 
 /// Returns the proof that someone holds `key`, without which it cannot become the authority.
@@ -42,15 +44,23 @@ pub(super) fn parse_state(
     path: &Path,
     text: &str,
 ) -> Result<DesiredState<ValidatorEntry>, AuthorityError> {
-    toml::from_str(text)
-        .map_err(|error| AuthorityError::DesiredState { path: path.into(), source: error.into() })
+    DesiredState::parse(text)
+        .map_err(|source| AuthorityError::DesiredState { path: path.into(), source })
+}
+
+/// Returns whether `programs` could still follow `text`, which it cannot after a table's header.
+fn may_omit_programs(text: &str) -> bool {
+    let has_programs =
+        |text: &str| text.parse::<toml::Table>().is_ok_and(|table| table.contains_key("programs"));
+    !has_programs(text) && has_programs(&format!("{text}\nprograms = []"))
 }
 
 impl Target {
-    /// Returns the target of the file at `path`, whose addresses have resolved to `lookups`. It checks
-    /// that the authority `own_key` can move `schedule` towards it.
+    /// Returns the target of the file at `path`, whose `text` has parsed to `state` and whose addresses
+    /// have resolved to `lookups`. It checks that the authority `own_key` can move `schedule` towards it.
     pub(super) fn build(
         path: &Path,
+        text: &str,
         state: DesiredState<ValidatorEntry>,
         lookups: Vec<Lookup>,
         schedule: &Schedule,
@@ -59,8 +69,9 @@ impl Target {
         let convert = || {
             let roster = schedule.get_last_record().roster;
             let state = state.apply_lookups(lookups, &roster.validators)?;
-            let target = state.to_target(schedule.parameters())?;
-            target.check_indices(schedule)?;
+            let mut target = state.to_target(schedule.parameters())?;
+            target.removals.may_omit_programs = may_omit_programs(text);
+            target.check_roster(schedule)?;
             Ok(target)
         };
         let target = convert()
@@ -72,23 +83,22 @@ impl Target {
     /// Returns the target that repeats the last record of `schedule`.
     pub(super) fn from_schedule(schedule: &Schedule) -> Self {
         let roster = schedule.get_last_record().roster;
-        Self { roster, next_authority: None, next_authority_proof: None }
+        Self {
+            roster,
+            next_authority: None,
+            next_authority_proof: None,
+            removals: Removals::default(),
+        }
     }
 
-    /// Returns whether the last record of `schedule` has made every change.
-    pub(super) fn is_reached(&self, schedule: &Schedule) -> bool {
-        self.roster == schedule.get_last_record().roster
-            && self.next_authority.is_none_or(|key| key == schedule.get_authority())
-    }
-
-    /// Returns whether the last record of `schedule` has a rollup or a quota that this target lacks.
-    pub(super) fn has_removals(&self, schedule: &Schedule) -> bool {
-        (schedule.get_last_record().roster.authorizers.iter().zip(&self.roster.authorizers))
-            .any(|(old, new)| old.iter().any(|entry| new.binary_search(entry).is_err()))
+    /// Checks that the roster may follow the last record of `schedule`.
+    pub(super) fn check_roster(&self, schedule: &Schedule) -> Result<(), DesiredStateError> {
+        self.check_indices(schedule)?;
+        self.removals.check_omissions(&schedule.get_last_record().roster, &self.roster)
     }
 
     /// A data directory has the shards of one index, so no key may get another one, even years later.
-    pub(super) fn check_indices(&self, schedule: &Schedule) -> Result<(), RosterError> {
+    fn check_indices(&self, schedule: &Schedule) -> Result<(), RosterError> {
         let replaced = list_replaced(&schedule.get_last_record().roster, &self.roster);
         let new_indices = BTreeMap::from_iter(
             replaced.into_iter().map(|index| (self.roster.validators[index].ed25519, index)),

@@ -1,6 +1,8 @@
 //! Planning schedule records, and the authority against real nodes.
 #![allow(clippy::unwrap_used)]
 
+use std::{fs, num::NonZeroU32};
+
 use coreguard_client::{
     PackageBuilder, SubmitOptions,
     authority::{
@@ -9,9 +11,11 @@ use coreguard_client::{
     },
 };
 use coreguard_protocol::{
-    ChainView, Network, Parameters, RecordList, RosterError, Schedule, Seed, Validator,
+    ChainView, Network, Parameters, RecordList, Roster, RosterError, Schedule, Seed, Validator,
     development, hex::to_hex,
 };
+use coreguard_refine::BuilderAuthorizer;
+use tempfile::TempDir;
 
 use crate::cluster::{Cluster, Genesis, get_parameters, get_planner};
 
@@ -161,4 +165,102 @@ async fn authority_signs_nothing_without_a_quorum() {
     let result = authority.advance(&to_target(&cluster.genesis.state, &parameters)).await;
     assert!(matches!(result, Err(AuthorityError::BelowQuorum { quorum: 5, actual: 4 })));
     assert!(!path.exists());
+}
+
+/// Returns desired states with the same meaning for `validators`, in each syntax of a quota.
+fn list_layouts(validators: &[Validator]) -> [String; 3] {
+    let [first, second] =
+        [777, 778].map(|id| to_hex(&development::get_seed(id).derive_signing_key().public()));
+    let format_validators = |start: &str, separator: &str, end: &str| {
+        String::from_iter(validators.iter().map(|Validator { ed25519, bandersnatch, address }| {
+            let (ed25519, bandersnatch) = (to_hex(ed25519), to_hex(bandersnatch));
+            format!(
+                "{start}ed25519 = '{ed25519}'{separator}bandersnatch = '{bandersnatch}'\
+                 {separator}address = '{address}'{end}\n"
+            )
+        }))
+    };
+    let (tables, programs) =
+        (format_validators("[[validators]]\n", "\n", ""), "programs = ['pvm']");
+    let inline_quota = "quota = { packages_per_slot = 12, bytes_per_slot = 5000 }";
+    let format_tables = |quota| {
+        format!(
+            "{programs}\n{tables}[[rollups]]\nbuilder = '{first}'\ncores = [0]\n\
+             [[rollups]]\nbuilder = '{first}'\ncores = [1]\n\
+             [[rollups]]\nbuilder = '{second}'\ncores = [0, 1]\n{quota}\n"
+        )
+    };
+    [
+        format_tables(inline_quota),
+        format_tables("[rollups.quota]\npackages_per_slot = 12\nbytes_per_slot = 5000"),
+        format!(
+            "validators = [{}]\nrollups = [{{ builder = '{first}', cores = [0, 1] }},\n\
+             {{ builder = '{second}', cores = [0, 1], {inline_quota} }}]\n{programs}\n",
+            format_validators("{", ", ", "},")
+        ),
+    ]
+}
+
+/// Returns the layouts, their roster, and a function that loads a text against a schedule with it.
+fn prepare_layouts() -> ([String; 3], Roster, impl Fn(&str) -> Result<Target, AuthorityError>) {
+    let mut genesis = Genesis::new(get_parameters(6));
+    let (layouts, parameters) = (list_layouts(&genesis.state.validators), get_parameters(6));
+    let roster = DesiredState::from_toml(&layouts[0]).unwrap().to_roster(&parameters).unwrap();
+    genesis.network = development::build_network(parameters, roster.clone(), 1).unwrap();
+    let directory = TempDir::new().unwrap();
+    let records_path = directory.path().join("records");
+    let authority = Authority::open(genesis.create_client(1), get_planner(), records_path).unwrap();
+    let load_text = move |text: &str| {
+        let path = directory.path().join("desired-state.toml");
+        fs::write(&path, text).unwrap();
+        authority.load_target(&path)
+    };
+    (layouts, roster, load_text)
+}
+
+#[tokio::test]
+async fn no_prefix_of_the_desired_state_changes_the_schedule() {
+    let (layouts, roster, load_text) = prepare_layouts();
+    for text in layouts {
+        assert_eq!(*load_text(&text).unwrap().roster, roster);
+        for len in 0..text.len() {
+            let is_changed = load_text(&text[..len]).is_ok_and(|target| *target.roster != roster);
+            assert!(!is_changed, "{}", &text[..len]);
+        }
+    }
+}
+
+#[tokio::test]
+async fn stated_removals_are_accepted_and_contradictions_are_not() {
+    let ([text, ..], roster, load_text) = prepare_layouts();
+    let builder = development::get_seed(778).derive_signing_key().public();
+    let authorizer = BuilderAuthorizer { core: 1, builder }.hash();
+    let get_quota = |old, new| {
+        let quota = load_text(&text.replace(old, new)).unwrap().roster.get_quota(1, authorizer);
+        [quota.packages_per_slot, quota.bytes_per_slot].map(|limit| limit.map(NonZeroU32::get))
+    };
+    assert_eq!(get_quota("= 5000", "= 50"), [Some(12), Some(50)]);
+    assert_eq!(get_quota("= 5000", "= 'unlimited'"), [Some(12), None]);
+    assert_eq!(*load_text(&format!("{text}# edited in 2027")).unwrap().roster, roster);
+
+    let without_entry = &text[..text.rfind("[[rollups]]").unwrap()];
+    let without_core = &*text.replace("[0, 1]", "[0]");
+    let (key, hash) = (to_hex(&builder), to_hex(&authorizer));
+    for (revoked, text, expected) in [
+        (&key, without_entry, Ok([1, 1])),
+        (&hash, without_core, Ok([2, 1])),
+        (&hash, without_entry, Err("omits 1 of the schedule's authorizers")),
+        (&key, without_core, Err("lists core 0, but is in `revoked`")),
+        (&hash, &text, Err("lists core 1, but is in `revoked`")),
+    ] {
+        match (load_text(&format!("revoked = ['{revoked}']\n{text}")), expected) {
+            (Ok(Target { roster, .. }), Ok(counts)) => {
+                assert_eq!([0, 1].map(|core| roster.iterate_authorizers(core).count()), counts);
+            }
+            (Err(AuthorityError::DesiredState { source, .. }), Err(message)) => {
+                assert!(source.to_string().contains(message), "{source}");
+            }
+            (actual, _) => panic!("expected {expected:?}, but got {actual:?}"),
+        }
+    }
 }

@@ -172,6 +172,7 @@ impl Genesis {
             programs,
             next_authority: None,
             next_authority_proof: None,
+            revoked: Vec::new(),
             rollups: vec![rollup],
             validators: validators.collect(),
         };

@@ -17,7 +17,10 @@ use std::{
 
 use coreguard_client::{
     Client, ClientConfig,
-    authority::{Authority, AuthorityError, Change, DesiredState, Planner, prove_possession},
+    authority::{
+        Authority, AuthorityError, Change, DesiredState, DesiredStateError, Planner, Rollup,
+        Target, prove_possession,
+    },
 };
 use coreguard_network::simulation::{Link, get_address};
 use coreguard_protocol::{
@@ -27,6 +30,7 @@ use coreguard_protocol::{
     hex::to_hex,
     messages::{CustodyStatus, NodeStatus, kind},
 };
+use coreguard_refine::BuilderAuthorizer;
 use coreguard_runtime::TokioClock;
 use coreguard_simulation::{Cluster, ClusterConfig, HostIndex, get_builder_key};
 use tempfile::TempDir;
@@ -63,7 +67,8 @@ fn run_with_validators(count: ValIndex, scenario: impl AsyncFnOnce(&mut Cluster,
 fn run_with_config(config: ClusterConfig, scenario: impl AsyncFnOnce(&mut Cluster, Operator)) {
     run_with(ClusterConfig { epoch_count: 2, ..config }, async |cluster| {
         let builder = to_hex(&get_builder_key().public());
-        let rollups = format!("[[rollups]]\nbuilder = '{builder}'\ncores = [0, 1]");
+        let cores = Vec::from_iter(0..cluster.parameters().core_count());
+        let rollups = format!("[[rollups]]\nbuilder = '{builder}'\ncores = {cores:?}");
         let text = format!("programs = ['compute', 'publish']\nvalidators = []\n{rollups}");
         let validators = cluster.schedule.get_last_record().roster.validators.clone();
         let state = DesiredState { validators, ..DesiredState::from_toml(&text).unwrap() };
@@ -83,6 +88,15 @@ fn run_with_config(config: ClusterConfig, scenario: impl AsyncFnOnce(&mut Cluste
 }
 
 impl Operator {
+    fn revoke_builder(&mut self) {
+        self.state.revoked.push(self.state.rollups.remove(0).builder.to_bytes());
+    }
+
+    fn revoke_second_core(&mut self) {
+        let Rollup { builder, ref mut cores, .. } = self.state.rollups[0];
+        self.state.revoked.push(BuilderAuthorizer { core: cores.remove(1), builder }.hash().0);
+    }
+
     /// Returns a new client, and the paths of the records file and of the saved `state`.
     async fn prepare_process(&self, cluster: &Cluster) -> (Client, PathBuf, PathBuf) {
         cluster.wait_for_slot(cluster.get_slot() + 1).await;
@@ -348,7 +362,7 @@ fn dry_run_predicts_the_changes_and_signs_nothing() {
         start_successor(cluster, &mut operator.state, 0).await;
         let stopped = start_successor(cluster, &mut operator.state, 1).await;
         cluster.kill([stopped]);
-        operator.state.rollups[0].cores = vec![0];
+        operator.revoke_second_core();
         let (client, records_path, state_path) = operator.prepare_process(cluster).await;
         let preview = operator.planner.preview_changes(&client, &records_path, &state_path);
         let changes = preview.await.unwrap();
@@ -397,7 +411,7 @@ fn moved_authority_signs_the_record_that_only_a_stopped_validator_holds() {
         assert_eq!(cluster.get_host(1).get_status().unwrap().sync.schedule_end_epoch, 2);
 
         fs::remove_file(records_path).unwrap();
-        operator.state.rollups[0].cores = vec![0];
+        operator.revoke_second_core();
         run_authority(cluster, &operator).await.unwrap();
         assert_eq!(cluster.schedule.get_records(2, 1), client.schedule().get_records(2, 1));
         run_authority_each_epoch(cluster, &operator, 1).await;
@@ -556,6 +570,7 @@ fn file_that_is_being_rewritten_is_not_signed() {
             let record = client.schedule().get_last_record();
             assert_eq!((record.first_epoch, record.roster.authorizers[0].len()), (3, 1));
 
+            operator.state.revoked.push(get_builder_key().public().to_bytes());
             fs::write(&state_path, operator.state.to_toml()).unwrap();
             cluster.wait_slots(parameters.epoch_slots).await;
             assert_eq!(client.schedule().get_last_record().roster.authorizers[0], []);
@@ -664,7 +679,7 @@ fn running_authority_keeps_the_desired_state_from_a_pipe() {
         run_with_operator(async |cluster, mut operator| {
             let (client, records_path, _) = operator.prepare_process(cluster).await;
             let (reader, mut writer) = io::pipe().unwrap();
-            operator.state.rollups.clear();
+            operator.revoke_builder();
             writer.write_all(operator.state.to_toml().as_bytes()).unwrap();
             drop(writer);
             let path = format!("/dev/fd/{}", reader.as_raw_fd());
@@ -687,29 +702,59 @@ fn running_authority_keeps_the_desired_state_from_a_pipe() {
 }
 
 #[test]
-fn prefix_is_not_signed_while_its_writer_pauses() {
+fn prefix_revokes_nothing_after_its_writer_has_died() {
     run_with_operator(async |cluster, mut operator| {
         let (client, records_path, state_path) = operator.prepare_process(cluster).await;
         let mut authority =
             Authority::open(client.clone(), operator.planner.clone(), records_path).unwrap();
         let (status, epoch_slots) = (authority.watch_status(), cluster.parameters().epoch_slots);
-        operator.state.rollups.clear();
-        let mut writer = fs::File::create(&state_path).unwrap();
-        writer.write_all(operator.state.to_toml().as_bytes()).unwrap();
-        let error = authority.run_once(&state_path).await.unwrap_err();
-        assert!(error.to_string().contains("still open for writing"), "{error}");
-        let close_file = async {
+        let prefix = DesiredState { rollups: Vec::new(), ..operator.state.clone() };
+        fs::write(&state_path, prefix.to_toml()).unwrap();
+        assert!(authority.run_once(&state_path).await.is_err(), "the prefix is signed");
+        let complete_file = async {
             cluster.wait_slots(2 * epoch_slots).await;
             let record = client.schedule().get_last_record();
             assert_eq!((record.first_epoch, record.roster.authorizers[0].len()), (4, 1));
-            assert!(status.borrow().desired_state_error.is_some());
+            let error = status.borrow().desired_state_error.clone().unwrap();
+            assert!(error.contains("omits 2 of the schedule's authorizers"), "{error}");
 
-            drop(writer);
+            operator.revoke_builder();
+            fs::write(&state_path, operator.state.to_toml()).unwrap();
             cluster.wait_slots(epoch_slots).await;
             assert_eq!(client.schedule().get_last_record().roster.authorizers[0], []);
+            assert_eq!(status.borrow().desired_state_error, None);
         };
-        run_beside(&mut authority, &state_path, close_file).await;
+        run_beside(&mut authority, &state_path, complete_file).await;
     });
+}
+
+#[test]
+fn prefix_does_not_revoke_the_rollup_of_an_interrupted_proposal() {
+    run_with_operator(async |cluster, mut operator| {
+        let mut proposed = operator.state.clone();
+        let builder = development::get_seed(500).derive_signing_key().public();
+        proposed.rollups.push(Rollup { builder, cores: vec![0], quota: None });
+        offer_proposal(cluster, &operator, &proposed).await;
+        operator.planner.horizon_epochs = NonZeroU32::new(16).unwrap();
+        let result = run_authority(cluster, &operator).await;
+        assert_eq!(cluster.schedule.get_last_record().roster.authorizers[0].len(), 2);
+        assert!(matches!(result, Err(AuthorityError::Target(DesiredStateError::Omission(_)))));
+    });
+}
+
+/// Leaves the next record for `state` with validator 0, as an authority does that is interrupted.
+async fn offer_proposal(
+    cluster: &mut Cluster,
+    operator: &Operator,
+    state: &DesiredState,
+) -> Target {
+    let target = state.to_target(cluster.parameters()).unwrap();
+    let record = operator.planner.plan_record(&cluster.schedule, 0, &target).unwrap().unwrap();
+    let key = operator.planner.seed.derive_signing_key();
+    let proposal = Proposal::sign(&cluster.schedule.network().id(), &key, 1, record).encode();
+    let client = cluster.create_client();
+    exchange(client.endpoint(), 0, kind::OFFER_PROPOSAL, &[&proposal]).await.unwrap();
+    target
 }
 
 #[test]
@@ -718,13 +763,9 @@ fn schedule_continues_after_an_interrupted_proposal_has_invalidated_the_desired_
         let mut proposed = operator.state.clone();
         start_successor(cluster, &mut proposed, 4).await;
         operator.state.validators[5] = proposed.validators[4].clone();
-        let target = proposed.to_target(cluster.parameters()).unwrap();
-        let record = operator.planner.plan_record(&cluster.schedule, 0, &target).unwrap().unwrap();
-        let key = operator.planner.seed.derive_signing_key();
-        let proposal = Proposal::sign(&cluster.schedule.network().id(), &key, 1, record).encode();
-        let (client, records_path, state_path) = operator.prepare_process(cluster).await;
-        exchange(client.endpoint(), 0, kind::OFFER_PROPOSAL, &[&proposal]).await.unwrap();
+        let target = offer_proposal(cluster, &operator, &proposed).await;
 
+        let (client, records_path, state_path) = operator.prepare_process(cluster).await;
         let mut authority =
             Authority::open(client.clone(), operator.planner, records_path).unwrap();
         let status = authority.watch_status();
@@ -792,17 +833,15 @@ fn key_of_an_interrupted_proposal_keeps_its_index_while_several_records_are_due(
         let mut proposed = operator.state.clone();
         start_successor(cluster, &mut proposed, 1).await;
         operator.state.validators[2] = proposed.validators[1].clone();
-        let target = proposed.to_target(cluster.parameters()).unwrap();
-        let record = operator.planner.plan_record(&cluster.schedule, 0, &target).unwrap().unwrap();
-        let key = operator.planner.seed.derive_signing_key();
-        let proposal = Proposal::sign(&cluster.schedule.network().id(), &key, 1, record).encode();
-        let client = cluster.create_client();
-        exchange(client.endpoint(), 0, kind::OFFER_PROPOSAL, &[&proposal]).await.unwrap();
+        let target = offer_proposal(cluster, &operator, &proposed).await;
 
         operator.planner.horizon_epochs = NonZeroU32::new(16).unwrap();
         let result = run_authority(cluster, &operator).await;
         assert!(cluster.schedule.get_last_record().roster == target.roster, "the key has moved");
-        assert!(matches!(result, Err(AuthorityError::Roster(_))), "{result:?}");
+        assert!(
+            matches!(result, Err(AuthorityError::Target(DesiredStateError::Roster(_)))),
+            "{result:?}"
+        );
     });
 }
 
@@ -870,7 +909,7 @@ fn authority_that_starts_in_an_outage_signs_no_record_without_a_pending_edit() {
         let first_epoch = cluster.schedule.end_epoch();
         cluster.kill(cluster.list_hosts());
         operator.planner.horizon_epochs = NonZeroU32::new(16).unwrap();
-        operator.state.rollups.clear();
+        operator.revoke_builder();
         let (client, records_path, state_path) = operator.prepare_process(cluster).await;
         let mut authority =
             Authority::open(client.clone(), operator.planner, records_path).unwrap();
@@ -884,20 +923,5 @@ fn authority_that_starts_in_an_outage_signs_no_record_without_a_pending_edit() {
             }
         };
         run_beside(&mut authority, &state_path, check_records).await;
-    });
-}
-
-/// An open bug: see `journal/bug-dead-writer-revokes-rollups.md`.
-#[test]
-#[should_panic(expected = "the authority has signed the prefix")]
-fn prefix_revokes_nothing_after_its_writer_has_died() {
-    run_with_operator(async |cluster, mut operator| {
-        let (client, records_path, state_path) = operator.prepare_process(cluster).await;
-        let mut authority =
-            Authority::open(client, operator.planner.clone(), records_path).unwrap();
-        operator.state.rollups.clear();
-        fs::write(&state_path, operator.state.to_toml()).unwrap();
-        let result = authority.run_once(&state_path).await;
-        assert!(result.is_err(), "the authority has signed the prefix");
     });
 }
