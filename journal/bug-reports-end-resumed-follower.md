@@ -1,5 +1,3 @@
-Status: open in Rust
-
 # Undecided or invented reports ended a follower that resumed near its cursor's expiry
 
 An independent tester of the last fixes to followers found these, with `closing/invented_report_ends_resumed_follower` and `closing/reports_of_another_core_end_follower`. With one of six validators down, a resumed follower ended with a false `ExpiredCursor`, and skipped nothing. In Python, the fix in `bug-unsure-report-ends-python-follower.md` had caused the first, and made the second more frequent. Rust had both before.
@@ -10,4 +8,6 @@ An independent tester of the last fixes to followers found these, with `closing/
 
 **Tests.** `test_expiring_report_that_two_thirds_lack_does_not_enter_the_cursor` and `test_one_pass_drops_several_expiring_reports_of_another_core`.
 
-**Open.** No fix was tried in Rust, so both scripts remain expected failures, which now name only the Rust followers.
+**Fix in Rust.** The same two changes. The poll that finds a doubtful report now also looks it up and asks for denials, where it used to leave that to the next poll. In the expiring slots, the seals of two thirds that lack a report count as its denial, also for a report that a saved cursor already has. The oldest retained slot is left out, because a seal states `Absent` for a slot that its validator has just deleted.
+
+**Tests in Rust.** The three tests that call `check_follower_outlasts_report`. Each ended with `ExpiredCursor` before the fix.

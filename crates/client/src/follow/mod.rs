@@ -19,7 +19,7 @@ use std::{
 
 use coreguard_network::TrafficClass;
 use coreguard_protocol::{
-    Parameters, Slot, VerifiedGuarantee,
+    Parameters, Slot, Statement, VerifiedGuarantee, Votes,
     messages::{ListPosition, SealScope},
 };
 use coreguard_request::seals::{SealTally, SlotVotes};
@@ -402,14 +402,15 @@ impl Follower {
         let expired_end = get_expired_end(parameters, slot);
         let (mut closed_end, mut attested, mut doubtful) =
             (start, BTreeSet::new(), BTreeSet::new());
-        let mut is_truncated = false;
+        let (denial_slots, mut is_truncated) = (get_denial_slots(parameters, &tally, slot), false);
         for anchor_slot in tally.anchor_slots() {
             if attested.len() >= MAX_GUARANTEES_PER_POLL && anchor_slot >= expired_end {
                 is_truncated = true;
                 break;
             }
-            let votes = tally.count_votes(anchor_slot);
-            self.remove_excluded(anchor_slot, &votes);
+            let votes = tally.count_listing_votes(anchor_slot);
+            let is_denial = denial_slots.contains(&anchor_slot);
+            self.remove_excluded(anchor_slot, &votes, is_denial);
             let SlotVotes { unlisted, listed, .. } = votes;
             let (is_expiring, actual) = (anchor_slot < expired_end, unlisted.count_all());
             // A slot looks empty if its lists did not arrive. Two thirds include an honest holder.
@@ -421,7 +422,7 @@ impl Follower {
             closed_end += Slot::from(closed_end == anchor_slot && is_closed);
             for (report_hash, votes) in listed {
                 let position = ListPosition { anchor_slot, report_hash };
-                if !self.is_known(&position) && !votes.is_excluded_by_quorum(parameters) {
+                if !self.is_known(&position) && !is_excluded(parameters, &votes, is_denial) {
                     let is_attested = votes.has_honest_holder(parameters);
                     (if is_attested { &mut attested } else { &mut doubtful }).insert(position);
                 }
@@ -429,8 +430,16 @@ impl Follower {
         }
         self.add_candidates(client.copy_sealed(&tally, attested.clone()).await?);
         self.drop_excluded(slot).await?;
+        self.candidates.retain(|position, _| position.anchor_slot >= oldest_retained);
+        self.cursor.undecided.retain(|position| position.anchor_slot >= oldest_retained);
+        let capacity = MAX_UNDECIDED_COUNT.saturating_sub(self.cursor.undecided.len());
+        closed_end = closed_end
+            .min(doubtful.iter().nth(capacity).map_or(Slot::MAX, |next| next.anchor_slot));
+        // A report that enters the cursor is looked up now, since it may expire before the next poll.
+        let entering = doubtful.range(..ListPosition::from_slot(closed_end));
+        let positions = self.cursor.undecided.iter().chain(entering).copied().collect();
         // A report that no lookup has found may be certified, since the lookup may have failed.
-        let missing = self.restore_undecided(oldest_retained).await;
+        let missing = self.find_candidates(positions).await;
         let mut uncertified = client.select_denied(missing).boxed().await?;
         uncertified.extend(self.check_candidates(PollMode::Complete, Slot::MAX).await?);
         // Validators deny what has expired during this poll, so the earlier results stand for that.
@@ -444,9 +453,6 @@ impl Follower {
         self.returned.remove_finished_slots(&self.cursor);
 
         // Whatever is neither certified nor excluded stays among the cursor's exceptions.
-        let room = MAX_UNDECIDED_COUNT.saturating_sub(self.cursor.undecided.len());
-        closed_end =
-            closed_end.min(doubtful.iter().nth(room).map_or(Slot::MAX, |next| next.anchor_slot));
         // A new cursor has no claim to the packages that expire while it starts.
         let required_start = if self.cursor.has_advanced { 0 } else { expired_end };
         let undecided = Vec::from_iter(
@@ -482,12 +488,11 @@ impl Follower {
         }
     }
 
-    /// Makes each retained position of `cursor.undecided` a candidate, if its guarantee is found.
-    /// Returns the others.
-    async fn restore_undecided(&mut self, oldest_retained: Slot) -> BTreeSet<ListPosition> {
-        self.candidates.retain(|position, _| position.anchor_slot >= oldest_retained);
-        self.cursor.undecided.retain(|position| position.anchor_slot >= oldest_retained);
-        let mut positions = self.cursor.undecided.clone();
+    /// Makes each of `positions` a candidate, if its guarantee is found. Returns the others.
+    async fn find_candidates(
+        &mut self,
+        mut positions: BTreeSet<ListPosition>,
+    ) -> BTreeSet<ListPosition> {
         positions.retain(|position| !self.is_known(position));
         // An invented report, about which validators are unsure, must not hide the others.
         let hashes = Vec::from_iter(positions.iter().map(|position| position.report_hash));
@@ -518,17 +523,19 @@ impl Follower {
         let scope = self.create_scope(first.anchor_slot..end_slot);
         let is_sufficient = |tally: &SealTally| is_sufficient(parameters, tally);
         let tally = self.client.fetch_seals(scope, parameters.quorum(), is_sufficient).await?;
+        let denial_slots = get_denial_slots(parameters, &tally, slot);
         for anchor_slot in tally.anchor_slots() {
-            self.remove_excluded(anchor_slot, &tally.count_votes(anchor_slot));
+            let votes = tally.count_listing_votes(anchor_slot);
+            self.remove_excluded(anchor_slot, &votes, denial_slots.contains(&anchor_slot));
         }
         self.next_revisited_slot = tally.anchor_slots().end;
         Ok(())
     }
 
-    fn remove_excluded(&mut self, anchor_slot: Slot, votes: &SlotVotes) {
+    fn remove_excluded(&mut self, anchor_slot: Slot, votes: &SlotVotes, is_denial: bool) {
         let is_excluded = |position: &ListPosition| {
             let votes = votes.listed.get(&position.report_hash).unwrap_or(&votes.unlisted);
-            votes.is_excluded_by_quorum(self.client.parameters())
+            is_excluded(self.client.parameters(), votes, is_denial)
         };
         let positions = get_slot_positions(anchor_slot);
         let candidates = self.candidates.extract_if(positions.clone(), |each, _| is_excluded(each));
@@ -606,13 +613,35 @@ fn get_expired_end(parameters: &Parameters, slot: Slot) -> Slot {
     parameters.get_oldest_retained_anchor(slot.saturating_add(2 * COMPLETE_POLL_INTERVAL_SLOTS))
 }
 
+/// Returns the anchor slots in which a seal without a report counts as a denial of its shards. They
+/// expire so soon after `slot` that later denials could be due to the expiry, but honest validators
+/// still retained them when they sent the seals of `tally`.
+fn get_denial_slots(parameters: &Parameters, tally: &SealTally, slot: Slot) -> Range<Slot> {
+    let seal_slot = tally.get_confirmed_slot().map_or(Slot::MAX, |slot| slot.saturating_add(1));
+    parameters.get_oldest_retained_anchor(seal_slot)..get_expired_end(parameters, slot)
+}
+
+/// Returns whether a follower drops the report that has `votes`. `is_denial` is whether its anchor
+/// slot is in [`get_denial_slots`].
+fn is_excluded(parameters: &Parameters, votes: &Votes, is_denial: bool) -> bool {
+    votes.is_excluded_by_quorum(parameters) || is_denial && votes.is_uncertified(parameters)
+}
+
 /// Returns whether a quorum has answered for each slot of `tally`, and more answers would exclude
 /// nothing more.
 fn is_sufficient(parameters: &Parameters, tally: &SealTally) -> bool {
+    let denial_slots = get_denial_slots(parameters, tally, tally.get_confirmed_slot().unwrap_or(0));
     tally.anchor_slots().all(|slot| {
-        let SlotVotes { unlisted, listed, .. } = tally.count_votes(slot);
+        let SlotVotes { unlisted, listed, .. } = tally.count_listing_votes(slot);
+        let is_known = |votes: &Votes| {
+            let lister_count = votes.get_count(Statement::Held) + votes.get_count(Statement::Open);
+            let is_denial_known = votes.is_uncertified(parameters)
+                || lister_count >= parameters.confirmation_threshold();
+            votes.is_exclusion_known(parameters)
+                && (is_denial_known || !denial_slots.contains(&slot))
+        };
         unlisted.count_all() >= parameters.quorum()
             && unlisted.is_exclusion_known(parameters)
-            && listed.values().all(|votes| votes.is_exclusion_known(parameters))
+            && listed.values().all(is_known)
     })
 }

@@ -18,7 +18,9 @@ use coreguard_client::{
 use coreguard_network::{MessageContext, simulation::Link};
 use coreguard_protocol::{
     ChainView, Public, RootIdentifier, SegmentTreeRoot, Slot, WorkPackageHash, codec,
-    messages::{ListPosition, ListResponse, MAX_LISTED_GUARANTEES, Seal, kind},
+    messages::{
+        ListPosition, ListResponse, MAX_LISTED_GUARANTEES, Seal, SlotList, compute_digest, kind,
+    },
 };
 use coreguard_runtime::TokioClock;
 use coreguard_simulation::{
@@ -921,6 +923,67 @@ fn waiting_package_expires_silently_only_if_its_shards_are_denied() {
             }
         });
     }
+}
+
+/// Makes `host` send seals whose only list is `list`, for `anchor_slot`.
+fn replace_slot_lists(cluster: &Cluster, host: u16, anchor_slot: Slot, list: SlotList) {
+    cluster.get_host(host).behavior.lock().rewrite = Some(Box::new(move |context, message| {
+        Some(match context.kind {
+            _ if context.is_initiator => message,
+            kind::GET_SEAL => {
+                let Seal { bounds, .. } = codec::decode(&message).unwrap();
+                let digests = Some([(anchor_slot, compute_digest(&list))].into());
+                codec::encode(&Seal { bounds, digests })
+            }
+            kind::GET_SLOT_LISTS => codec::encode(&list),
+            _ => message,
+        })
+    }));
+}
+
+/// Resumes a follower of core 1 `remaining_slots` before an undecided report expires, with one validator
+/// down. The report `is_invented` by one validator, or else is of core 0 and listed by two.
+fn check_follower_outlasts_report(is_invented: bool, remaining_slots: Slot) {
+    let mut config = ClusterConfig::new(1, 6);
+    config.parameters.retention_slots = 60;
+    run_with(config, async move |cluster| {
+        cluster.wait_slots(30).await;
+        let filter = PackageFilter { cores: [1].into(), builder: None };
+        let cursor = Cursor::new(cluster.schedule.network(), filter, cluster.get_slot());
+        let mut follower = resume_from(cluster, &cursor);
+        assert_eq!(collect_hashes(cluster, &mut follower, 1).await, []);
+        let unselected = certify_small(cluster, 0).await;
+        let anchor_slot = unselected.signed.anchor_slot;
+        cluster.wait_slots(3).await;
+        let package = certify_small(cluster, 1).await;
+        let expiry_slot = cluster.parameters().get_expiry_slot(anchor_slot);
+        cluster.wait_for_slot(expiry_slot - remaining_slots).await;
+
+        cluster.kill([5]);
+        let (report_hash, lister_count) =
+            if is_invented { ([7; 32].into(), 1) } else { (unselected.report.hash(), 2) };
+        // Unsure reports are listed whatever their core.
+        let list = SlotList { held: [].into(), unsure: [report_hash].into() };
+        (0..lister_count)
+            .for_each(|host| replace_slot_lists(cluster, host, anchor_slot, list.clone()));
+        let mut follower = resume_from(cluster, follower.cursor());
+        assert_eq!(collect_hashes(cluster, &mut follower, 30).await, [package.hash()]);
+    });
+}
+
+#[test]
+fn invented_report_does_not_end_a_follower_that_resumes_in_its_last_slots() {
+    check_follower_outlasts_report(true, 5);
+}
+
+#[test]
+fn invented_report_does_not_end_a_follower_that_resumes_one_poll_before_its_last_slots() {
+    check_follower_outlasts_report(true, 11);
+}
+
+#[test]
+fn report_of_another_core_does_not_end_a_follower_that_resumes_in_its_last_slots() {
+    check_follower_outlasts_report(false, 4);
 }
 
 #[test]
