@@ -87,4 +87,4 @@ def test_authority_signs_two_records(cluster):
     ]
     errors = [each.stderr.strip() for each in verifications if each.status != 0]
     summary = f"`status` shows {len(set(rollup_counts))} version(s) of epoch 2; two epochs later, `verify --online` rejects one receipt in {len(errors)} of {len(verifications)} runs {errors[:1]}"
-    assert len(set(rollup_counts)) <= 1 and (not errors), summary
+    assert len(set(rollup_counts)) <= 1 and not errors, summary

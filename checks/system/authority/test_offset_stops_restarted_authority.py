@@ -34,4 +34,4 @@ def test_offset_stops_restarted_authority(cluster):
     cluster.sleep_until(restart_slot + 4 * cluster.epoch_slots)
     is_ready = wait_until(cluster.nodes[0].is_ready, 20)
     print((cluster.directory / "authority.log").read_text().splitlines()[-1])
-    assert is_ready and (not failures), f"{is_ready=} one horizon later, and these fail: {failures}"
+    assert is_ready and not failures, f"{is_ready=} one horizon later, and these fail: {failures}"

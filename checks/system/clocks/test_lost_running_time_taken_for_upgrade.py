@@ -6,20 +6,13 @@ whole. In the control all six return together.
 import time
 
 from support import IS_CONTROL, require, wait_until
+from support.clock_jump import overtake_package
 from support.shard_probe import list_unserved
-
-JUMP_SECS = 1_000
 
 
 def test_lost_running_time_taken_for_upgrade(cluster):
-    cluster.start(slot_ms=400, retention_slots=600, has_fake_clocks=True)
-    path, nodes = cluster.create_file(100_000), cluster.nodes
-    require(cluster.submit_file(path).status == 0, "the submission failed")
-    reports = [cluster.read_report(path)]
-    cluster.sleep_slots(30)
-    for node in nodes:
-        node.set_clock_offset(JUMP_SECS)
-    time.sleep(10)
+    path = overtake_package(cluster)
+    nodes, reports = cluster.nodes, [cluster.read_report(path)]
     for node in nodes:
         node.stop()
     for node in nodes[:2]:

@@ -3,23 +3,11 @@ previous one is whole. They then keep a later package long after its expiry. In 
 is no jump.
 """
 
-import shutil
-import signal
-
-from support import IS_CONTROL, require, wait_until
+from support import IS_CONTROL
+from support.refills import check_deletion_after_refills
 
 RETENTION_SLOTS = 150
-FILE_BYTES = 3_000_000
 JUMP_SECS = 0 if IS_CONTROL else 300
-# A section may outlive its oldest entry by an eighth of retention.
-MAX_DELAY_SLOTS = 45
-
-
-def measure_sections(node):
-    try:
-        return sum(path.stat().st_blocks * 512 for path in node.data_directory.glob("sections/*"))
-    except FileNotFoundError:
-        return measure_sections(node)
 
 
 def test_refills_prolong_deletion_delay(cluster):
@@ -29,19 +17,4 @@ def test_refills_prolong_deletion_delay(cluster):
         node.set_clock_offset(JUMP_SECS)
     cluster.genesis_time -= JUMP_SECS
     cluster.sleep_slots(25)
-    expiry_slot = cluster.submit_file(cluster.create_file(FILE_BYTES)).fields["retention_end_slot"]
-    cluster.sleep_until(expiry_slot - 75)
-    for node in cluster.nodes[:3]:
-        node.stop(signal.SIGTERM)
-        shutil.rmtree(node.data_directory)
-        cluster.start_nodes([node])
-        is_whole = wait_until(lambda: not cluster.get_status()["incomplete_validators"], 20)
-        require(is_whole, f"validator {node.number} is not whole")
-    require(cluster.get_slot() < expiry_slot - 5, "the refills ended too late")
-
-    cluster.sleep_until(expiry_slot + MAX_DELAY_SLOTS)
-    sizes = [measure_sections(node) for node in cluster.nodes]
-    wait_until(lambda: max(map(measure_sections, cluster.nodes)) < FILE_BYTES / 3, 40)
-    assert max(sizes) < FILE_BYTES / 3, (
-        f"section bytes {MAX_DELAY_SLOTS} slots after the only package expired: {sizes}; the wait for its deletion ended {cluster.get_slot() - expiry_slot:.0f} slots after expiry"
-    )
+    check_deletion_after_refills(cluster, refill_count=3)

@@ -5,12 +5,11 @@ the root of the previous one. In the control the last exports B.
 """
 
 import asyncio
-import json
 
 import coreguard
 
-from blackbox.wire import parse_hex
-from support import IS_CONTROL, require
+from support import IS_CONTROL
+from support.follow_order import check_order
 
 CHAIN_COUNT = 16
 STEPS = [(1, "Y"), (1, "Z"), (0, "A"), (0, "Z"), (1, "B" if IS_CONTROL else "A")]
@@ -43,13 +42,4 @@ async def submit_chains(cluster):
 def test_chain_by_root_is_reversed(cluster):
     cluster.start(slot_ms=500)
     pairs, python_order = asyncio.run(submit_chains(cluster))
-    lines = cluster.run_client("follow", "--core", 0, timeout_secs=10).stdout.splitlines()
-    cli_order = [parse_hex(json.loads(line)["package_hash"]) for line in lines]
-    require(sorted(cli_order) == sorted(python_order), "the followers returned different packages")
-    cli_count, python_count = (
-        sum(order.index(importer) < order.index(exporter) for exporter, importer in pairs)
-        for order in (cli_order, python_order)
-    )
-    assert not cli_count and (not python_count), (
-        f"of {CHAIN_COUNT} importers, `follow` returned {cli_count} and Python {python_count} before the only package that they can have imported from"
-    )
+    check_order(cluster, pairs, python_order, timeout_secs=10)

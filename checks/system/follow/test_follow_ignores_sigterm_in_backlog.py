@@ -60,6 +60,6 @@ def test_follow_ignores_sigterm_in_backlog(cluster):
     second, _ = run_pipeline(cluster, 0, lambda hashes: hashes[-1] == last_hash)
     require(len({*first, *second}) == PACKAGE_COUNT + 1, "the two runs missed packages")
     repeat_count = len(set(first) & set(second))
-    assert not repeat_count and (not status), (
+    assert not repeat_count and not status, (
         f"the first run exited with {status}, and the second repeated {repeat_count} of its {len(first)} packages; the reader took a line every {SECS_PER_PACKAGE} s"
     )

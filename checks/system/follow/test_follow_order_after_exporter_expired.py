@@ -1,11 +1,11 @@
 """Followers misorder a slot that restores a state whose earlier exporter has expired."""
 
 import asyncio
-import json
 
 import coreguard
 
-from support import IS_CONTROL, require
+from support import IS_CONTROL
+from support.follow_order import check_order, submit_state
 
 PAIR_COUNT = 12
 RETENTION_SLOTS = 240
@@ -17,27 +17,20 @@ DELETION_SLOTS = 110
 async def submit_pairs(cluster):
     """Returns the first slot and the hashes of the pairs, and the Python follower's order."""
     network = coreguard.Network.load(cluster.network_path)
-    key = coreguard.load_key(cluster.directory / "builder-0.key")
     async with coreguard.Client(network) as client:
-
-        async def submit_state(state, slot, parent):
-            imports = [(parent.segments_root, 0)] if parent else []
-            package = coreguard.build_package(
-                network, key, 0, state.encode(), imports=imports, anchor_slot=slot
-            )
-            return (await client.submit_package(package)).report
-
         origins, pairs = [], []
         for index in range(PAIR_COUNT):
             await asyncio.to_thread(cluster.sleep_slots, 1)
-            origins.append(await submit_state(f"empty {index}", int(cluster.get_slot()), None))
+            origins.append(
+                await submit_state(cluster, client, f"empty {index}", int(cluster.get_slot()), None)
+            )
         await asyncio.to_thread(cluster.sleep_slots, IDLE_SLOTS)
         first_slot = int(cluster.get_slot())
         for index, origin in enumerate(origins):
             await asyncio.to_thread(cluster.sleep_slots, 1)
             slot = int(cluster.get_slot())
-            exporter = await submit_state(f"job {index}", slot, origin)
-            importer = await submit_state(f"empty {index}", slot, exporter)
+            exporter = await submit_state(cluster, client, f"job {index}", slot, origin)
+            importer = await submit_state(cluster, client, f"empty {index}", slot, exporter)
             pairs.append((exporter.package_hash, importer.package_hash))
         if not IS_CONTROL:
             expiry_slot = cluster.load_network().parameters.get_retention_end_slot(
@@ -55,14 +48,4 @@ async def submit_pairs(cluster):
 def test_follow_order_after_exporter_expired(cluster):
     cluster.start(slot_ms=300, retention_slots=RETENTION_SLOTS)
     first_slot, pairs, python_order = asyncio.run(submit_pairs(cluster))
-    result = cluster.run_client("follow", "--core", 0, "--from-slot", first_slot, timeout_secs=8)
-    lines = result.stdout.splitlines()
-    cli_order = [bytes.fromhex(json.loads(line)["package_hash"][2:]) for line in lines]
-    require(sorted(cli_order) == sorted(python_order), "the followers returned different packages")
-    cli_count, python_count = (
-        sum(order.index(importer) < order.index(exporter) for exporter, importer in pairs)
-        for order in (cli_order, python_order)
-    )
-    assert not cli_count and (not python_count), (
-        f"of {PAIR_COUNT} importers, `follow` returned {cli_count} and Python {python_count} before the only package that exports their import"
-    )
+    check_order(cluster, pairs, python_order, "--from-slot", first_slot, timeout_secs=8)

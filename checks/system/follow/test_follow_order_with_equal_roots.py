@@ -1,11 +1,11 @@
 """Followers return an importer before its exporter if both export an unchanged state."""
 
 import asyncio
-import json
 
 import coreguard
 
-from support import IS_CONTROL, require
+from support import IS_CONTROL
+from support.follow_order import check_order
 
 PAIR_COUNT = 14
 
@@ -39,13 +39,4 @@ async def submit_pairs(cluster):
 def test_follow_order_with_equal_roots(cluster):
     cluster.start()
     pairs, python_order = asyncio.run(submit_pairs(cluster))
-    lines = cluster.run_client("follow", "--core", 0, timeout_secs=6).stdout.splitlines()
-    cli_order = [bytes.fromhex(json.loads(line)["package_hash"][2:]) for line in lines]
-    require(sorted(cli_order) == sorted(python_order), "the followers returned different packages")
-    cli_count, python_count = (
-        sum(order.index(importer) < order.index(exporter) for exporter, importer in pairs)
-        for order in (cli_order, python_order)
-    )
-    assert not cli_count and (not python_count), (
-        f"of {PAIR_COUNT} importers, `follow` returned {cli_count} and Python {python_count} before the package that they import by hash"
-    )
+    check_order(cluster, pairs, python_order, timeout_secs=6)

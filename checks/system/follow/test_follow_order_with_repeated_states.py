@@ -58,6 +58,6 @@ def test_follow_order_with_repeated_states(cluster):
     cli_chains, python_chains = (
         list_misordered_chains(packages, order) for order in (cli_order, python_order)
     )
-    assert not cli_chains and (not python_chains), (
+    assert not cli_chains and not python_chains, (
         f"of {len(CHAINS)} chains, an importer preceded every exporter of its import in {cli_chains} with `follow`, and in {python_chains} with Python"
     )

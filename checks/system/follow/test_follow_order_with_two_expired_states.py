@@ -1,11 +1,11 @@
 """Followers misorder a slot in which both states of a cycle have an expired exporter."""
 
 import asyncio
-import json
 
 import coreguard
 
 from support import IS_CONTROL, require
+from support.follow_order import check_order, submit_state
 
 PAIR_COUNT = 12
 RETENTION_SLOTS = 240
@@ -18,34 +18,27 @@ DELETION_SLOTS = 110
 async def submit_pairs(cluster):
     """Returns the first slot and the hashes of the pairs, and the Python follower's order."""
     network = coreguard.Network.load(cluster.network_path)
-    key = coreguard.load_key(cluster.directory / "builder-0.key")
     async with coreguard.Client(network) as client:
-
-        async def submit_state(state, slot, parent):
-            imports = [(parent.segments_root, 0)] if parent else []
-            package = coreguard.build_package(
-                network, key, 0, state.encode(), imports=imports, anchor_slot=slot
-            )
-            return (await client.submit_package(package)).report
-
         origins, pairs, start_slot = [], [], int(cluster.get_slot())
         # These expire before the pairs are submitted, so no pair can import from them.
         for index in range(0 if IS_CONTROL else PAIR_COUNT):
             await asyncio.to_thread(cluster.sleep_slots, 1)
-            await submit_state(f"job {index}", int(cluster.get_slot()), None)
+            await submit_state(cluster, client, f"job {index}", int(cluster.get_slot()), None)
         end_slot = cluster.load_network().parameters.get_retention_end_slot(int(cluster.get_slot()))
         require(end_slot < start_slot + PAIR_DELAY_SLOTS, "the first submissions were too slow")
         await asyncio.to_thread(cluster.sleep_until, start_slot + ORIGIN_DELAY_SLOTS)
         for index in range(PAIR_COUNT):
             await asyncio.to_thread(cluster.sleep_slots, 1)
-            origins.append(await submit_state(f"empty {index}", int(cluster.get_slot()), None))
+            origins.append(
+                await submit_state(cluster, client, f"empty {index}", int(cluster.get_slot()), None)
+            )
         await asyncio.to_thread(cluster.sleep_until, start_slot + PAIR_DELAY_SLOTS)
         first_slot = int(cluster.get_slot())
         for index, origin in enumerate(origins):
             await asyncio.to_thread(cluster.sleep_slots, 1)
             slot = int(cluster.get_slot())
-            exporter = await submit_state(f"job {index}", slot, origin)
-            importer = await submit_state(f"empty {index}", slot, exporter)
+            exporter = await submit_state(cluster, client, f"job {index}", slot, origin)
+            importer = await submit_state(cluster, client, f"empty {index}", slot, exporter)
             pairs.append((exporter.package_hash, importer.package_hash))
         expiry_slot = cluster.load_network().parameters.get_retention_end_slot(
             origins[-1].anchor_slot
@@ -62,14 +55,4 @@ async def submit_pairs(cluster):
 def test_follow_order_with_two_expired_states(cluster):
     cluster.start(slot_ms=300, retention_slots=RETENTION_SLOTS)
     first_slot, pairs, python_order = asyncio.run(submit_pairs(cluster))
-    result = cluster.run_client("follow", "--core", 0, "--from-slot", first_slot, timeout_secs=8)
-    lines = result.stdout.splitlines()
-    cli_order = [bytes.fromhex(json.loads(line)["package_hash"][2:]) for line in lines]
-    require(sorted(cli_order) == sorted(python_order), "the followers returned different packages")
-    cli_count, python_count = (
-        sum(order.index(importer) < order.index(exporter) for exporter, importer in pairs)
-        for order in (cli_order, python_order)
-    )
-    assert not cli_count and (not python_count), (
-        f"of {PAIR_COUNT} importers, `follow` returned {cli_count} and Python {python_count} before the only package that exports their import"
-    )
+    check_order(cluster, pairs, python_order, "--from-slot", first_slot, timeout_secs=8)

@@ -78,6 +78,6 @@ def test_live_order_counts_later_exporter(cluster):
         sum(is_misordered(order, *hashes) for hashes in pairs)
         for order in (cli_order, python_order)
     )
-    assert not cli_count and (not python_count), (
+    assert not cli_count and not python_count, (
         f"of {CHAIN_COUNT} importers, `follow` returned {cli_count} and Python {python_count} before every package that they can have imported from"
     )

@@ -46,6 +46,6 @@ def test_new_follower_expires_in_outage(cluster):
         node.stop()
     result, (python_count, python_error) = asyncio.run(run_followers(cluster, stopped_nodes))
     cli_error = None if result.status is None else result.last_error
-    assert not cli_error and (not python_error), (
+    assert not cli_error and not python_error, (
         f"`follow` printed {len(result.stdout.splitlines())} packages, with error {cli_error}; Python returned {python_count}, with error {python_error}"
     )

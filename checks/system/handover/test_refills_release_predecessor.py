@@ -6,20 +6,16 @@ In the control, those two keep their disks.
 import shutil
 
 from support import IS_CONTROL, require, wait_until
+from support.load import certify_file
 
 # Repair is then slower than the end of the tenure, as on a full disk at the default rate.
 SETTINGS = "repair_mbit = 1"
 
 
-def submit_package(cluster, byte_count):
-    result = cluster.submit_file(cluster.create_file(byte_count))
-    require(result.status == 0, f"the submission failed: {result.last_error}")
-
-
 def test_refills_release_predecessor(cluster):
     cluster.start(slot_ms=500, epoch_slots=10, rotation_slots=5, horizon_epochs=3)
     for _ in range(8):
-        submit_package(cluster, 4_000_000)
+        certify_file(cluster, 4_000_000, timeout_secs=90)
     predecessor, successor = cluster.nodes[5], cluster.create_node()
     cluster.nodes[5] = successor
     for node in (predecessor, successor):
@@ -31,7 +27,7 @@ def test_refills_release_predecessor(cluster):
     predecessor.stop()
     predecessor.data_directory.rename(predecessor.directory / "volume")
     cluster.start_nodes([predecessor])
-    submit_package(cluster, 1_000)
+    certify_file(cluster, 1_000, timeout_secs=90)
     for node in cluster.nodes[:2]:
         node.stop()
         node.write_config(SETTINGS)

@@ -49,6 +49,4 @@ def test_expired_forgery_validates_import(cluster):
     if not IS_CONTROL:
         cluster.sleep_until(first_slot + RETENTION_SLOTS + 30)
     is_valid, has_receipt = check_package(cluster, child)
-    assert not is_valid and (not has_receipt), (
-        f"with an invented import: {is_valid=}, {has_receipt=}"
-    )
+    assert not is_valid and not has_receipt, f"with an invented import: {is_valid=}, {has_receipt=}"

@@ -5,11 +5,11 @@ repeated submission. In the control the disks never fill.
 
 import asyncio
 import subprocess
-from contextlib import suppress
 
 from coreguard import Client, CoreguardError, Import, Network, build_package, load_key
 
 from support import IS_CONTROL, require, wait_until
+from support.disks import fill_disk
 
 RETENTION_SLOTS = 120
 FULL_DISK_COUNT = 3
@@ -20,12 +20,6 @@ def mount_disks(nodes):
         node.data_directory.mkdir()
         command = ["mount", "-t", "tmpfs", "-o", "size=16m", "disk", node.data_directory]
         subprocess.run(command, check=True)
-
-
-def fill_disk(node):
-    with suppress(OSError), open(node.data_directory / "other", "ab", 0) as file:
-        while True:
-            file.write(bytes(4096))
 
 
 async def submit_package(network, package):
@@ -66,6 +60,6 @@ def test_full_disks_lose_expired_roots(cluster):
     error = asyncio.run(submit_package(network, package))
     cluster.run_client("receipt", "--package", f"0x{package.hash.hex()}").require_success()
     print(audit.stdout.strip()[-400:], audit.last_error)
-    assert audit.status == 0 and (not error), (
+    assert audit.status == 0 and not error, (
         f"{file_count} validators have the root; audit exits with {audit.status}; the repeated submission gives {error or 'a receipt'}"
     )

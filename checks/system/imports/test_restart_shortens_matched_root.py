@@ -45,6 +45,6 @@ def test_restart_shortens_matched_root(cluster):
     except CoreguardError as raised:
         error = type(raised).__name__
     cluster.run_client("receipt", *arguments).require_success()
-    assert audit.status == 0 and (not error), (
+    assert audit.status == 0 and not error, (
         f"audit exits with {audit.status} {audit.last_error!r}; the repeated submission gives {error or 'a receipt'}"
     )

@@ -7,33 +7,10 @@ import json
 from concurrent.futures import ThreadPoolExecutor
 
 from support import IS_CONTROL, SetupError, require, send_http_request, wait_until
+from support.even_split import split_schedule
 from support.split_records import (
-    restore_disks,
-    save_disks,
-    sign_records,
-    stop_authority,
     stop_nodes,
 )
-
-
-def split_schedule(cluster, dropped_nodes):
-    """Gives `dropped_nodes` records of 3 epochs, and the others records of 25 epochs."""
-    stop_authority(cluster)
-    stop_nodes(cluster.nodes)
-    save_disks(cluster.nodes, "common")
-    cluster.start_nodes(cluster.nodes)
-    sign_records(cluster, 12, "lost.records")
-    stop_nodes(cluster.nodes)
-    save_disks(dropped_nodes, "dropped")
-    restore_disks(cluster.nodes, "common")
-    for node in cluster.nodes:
-        node.start()
-    cluster.sleep_slots(6)
-    sign_records(cluster, 100, "authority.key.records")
-    peers = cluster.run_client("network", "peers").fields["peers"]
-    stop_nodes(dropped_nodes)
-    restore_disks(dropped_nodes, "dropped")
-    return peers[len(dropped_nodes) :]
 
 
 def fetch_guarantors(node, core, slot):

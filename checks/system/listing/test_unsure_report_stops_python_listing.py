@@ -51,6 +51,6 @@ def test_unsure_report_stops_python_listing(cluster):
     require(len(listed) == 2, f"`list` printed {len(listed)} packages, expected 2")
     listing, package_count, boundary_slot = asyncio.run(read_core(cluster, 1))
     has_failed = isinstance(listing, Exception)
-    assert not has_failed and package_count == 2 and (boundary_slot > slot), (
+    assert not has_failed and package_count == 2 and boundary_slot > slot, (
         f"list_packages gave {listing if has_failed else len(listing)}; the follower returned {package_count} of 2 packages, and its cursor is at slot {boundary_slot} in slot {int(cluster.get_slot())}"
     )

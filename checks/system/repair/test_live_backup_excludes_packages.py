@@ -96,4 +96,4 @@ def test_live_backup_excludes_packages(cluster):
     print(f"fetch --package: {len(hash_errors)} failures {hash_errors[:1]}")
     print(f"fetch --receipt: {len(errors)} failures {errors[:1]}")
     summary = f"of {len(packages)} certified packages, {len(errors)} cannot be rebuilt and `list` omits {unlisted_count}"
-    assert not errors and (not hash_errors) and (not unlisted_count), summary
+    assert not errors and not hash_errors and not unlisted_count, summary

@@ -54,6 +54,6 @@ def test_certified_package_is_withdrawn(cluster):
         print(cluster.nodes[5].call_rpc("coreguard_packageStatus", package_hash))
     print(f"incomplete_validators={cluster.get_status()['incomplete_validators']}")
     print(f"errors of fetch --receipt: {list_fetch_errors(cluster, hashes, '--receipt')}")
-    assert not errors and (not omitted), (
+    assert not errors and not omitted, (
         f"of {len(hashes)} certified packages, list omits {len(omitted)} with {list_errors=}, and fetch fails for {len(errors)}: {errors[:1]}"
     )

@@ -49,6 +49,6 @@ def test_package_of_both_sides_is_unreadable(cluster):
     cluster.nodes[5].stop()
     errors = list_fetch_errors(cluster, hashes)
     print(f"errors of fetch --receipt: {list_fetch_errors(cluster, hashes, '--receipt')}")
-    assert not errors and (not receipt_errors), (
+    assert not errors and not receipt_errors, (
         f"of {len(hashes)} certified packages, fetch with one validator down fails with {Counter(errors)}, and verify rejects validator 0's receipts with {Counter(receipt_errors)}"
     )

@@ -20,6 +20,6 @@ def test_status_has_quorum_in_partition(cluster):
     print({name: value for name, value in fields.items() if name.endswith("_validators")})
     for node in cluster.nodes:
         print(f"/ready of validator {node.number}: {send_http_request(node.port, '/ready')}")
-    assert not (fields["has_quorum"] and (not has_receipt)), (
+    assert not (fields["has_quorum"] and not has_receipt), (
         f"submit exits with {result.status}, has_quorum is {fields['has_quorum']}, and assuring_count is {fields['assuring_count']}"
     )

@@ -79,4 +79,4 @@ def test_late_mount_truncates_sections(cluster, is_single):
             print(f"fetch {name}:", "exact" if is_exact else result.last_error)
             lost_names += [] if is_exact else [name]
     summary = f"{changed_count} volumes had a retained section overwritten; unreadable certified packages: {lost_names}"
-    assert changed_count == 0 and (not lost_names), summary
+    assert changed_count == 0 and not lost_names, summary

@@ -37,4 +37,4 @@ def test_clock_step_cancels_lottery(cluster):
     missing_ids = get_pool_ids(cluster, cluster.nodes[1]) - get_pool_ids(cluster, node)
     require_all_tickets(cluster, cluster.nodes[-1])
     summary = f"it made {own_count} tickets, and lacks {len(missing_ids)} after the partition"
-    assert own_count >= TICKETS_PER_VALIDATOR and (not missing_ids), summary
+    assert own_count >= TICKETS_PER_VALIDATOR and not missing_ids, summary

@@ -34,6 +34,6 @@ def test_lost_disk_hides_failed_ticket(cluster):
     pool_count = sum(ticket_ids[0] in get_pool_ids(cluster, node) for node in cluster.nodes)
     outcome = get_outcomes(cluster, sender).get(ticket_ids[0])
     failed_count = sender.get_metric("failed_tickets_total")
-    assert not (outcome is None and (not failed_count)), (
+    assert not (outcome is None and not failed_count), (
         f"the ticket is in {pool_count} pools, its outcome is {outcome}, and coreguard_failed_tickets_total is {failed_count}"
     )

@@ -60,4 +60,4 @@ def test_one_lying_proxy_withholds_ticket(cluster):
         cluster.sleep_until(WINDOW_END_SLOT + 3)
         outcome = get_outcomes(cluster, sender)[ticket_id]
     summary = f"outcome: {outcome}; in the recipient's pool at the window's end: {is_pooled}"
-    assert not (outcome == "delivered" and (not is_pooled)), summary
+    assert not (outcome == "delivered" and not is_pooled), summary
