@@ -7,7 +7,7 @@ replacement.
 from support import IS_CONTROL, require, wait_until
 from support.split_records import split_schedule
 
-REMAINING_METRIC = "coreguard_schedule_remaining_seconds"
+REMAINING_METRIC = "schedule_remaining_seconds"
 
 
 def test_authority_keeps_replaced_record(cluster):
