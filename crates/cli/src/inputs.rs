@@ -123,6 +123,18 @@ impl PackageArgs {
         [&*self.network.network_file.path].into_iter().chain(self.key.receipt.as_deref()).collect()
     }
 
+    /// Returns whether the package of `guarantee` is certified, or `None` if that is unknown.
+    pub async fn check_certified(
+        &self,
+        client: &Client,
+        guarantee: &VerifiedGuarantee,
+    ) -> Option<bool> {
+        if self.key.receipt.is_some() {
+            return Some(true);
+        }
+        client.check_certified(std::slice::from_ref(guarantee)).await.ok()?.pop()?
+    }
+
     /// Returns the package's guarantee. With `is_file`, a segments root must identify one file.
     pub async fn find_guarantee(
         &self,

@@ -22,7 +22,7 @@ use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
-    Error, RequestError, addresses::AddressFetcher, builders::BuilderCache, submit::SlowGuarantors,
+    Error, RequestError, addresses::AddressFetcher, builders::BuilderCache, certification::CertifiedReports, submit::SlowGuarantors,
 };
 
 /// The limit on one small request, including its handshake.
@@ -90,6 +90,7 @@ pub struct Client {
     pub(crate) clock: Arc<FlooredClock>,
     pub(crate) slow_guarantors: Arc<SlowGuarantors>,
     pub(crate) builders: Arc<BuilderCache>,
+    pub(crate) certified_reports: Arc<CertifiedReports>,
     pub(crate) bootstrap_peers: Arc<[PeerDetails]>,
     rng: Arc<Mutex<ChaCha8Rng>>,
     /// Held while records are fetched, so that concurrent calls share one search.
@@ -156,6 +157,7 @@ impl Client {
             clock,
             slow_guarantors: Arc::default(),
             builders: Arc::default(),
+            certified_reports: Arc::default(),
             bootstrap_peers: bootstrap_peers.into(),
             rng: Arc::new(Mutex::new(rng)),
             schedule_fetch_lock: Arc::default(),

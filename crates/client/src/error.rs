@@ -40,6 +40,8 @@ pub enum Error {
     NotFound(GuaranteeKey),
     #[error("{key} may exist: {actual} synced validators deny it, but the quorum is {quorum}")]
     TooFewDenials { key: GuaranteeKey, quorum: usize, actual: usize },
+    #[error("{0} is guaranteed, but no quorum of validators confirms that it holds the shards")]
+    UnconfirmedPackage(GuaranteeKey),
     #[error("guarantors signed different reports for package {}", to_hex(.0))]
     Disputed(WorkPackageHash),
     #[error(

@@ -31,6 +31,7 @@ mod addresses;
 mod audit;
 pub mod authority;
 mod builders;
+mod certification;
 mod client;
 mod discovery;
 mod error;

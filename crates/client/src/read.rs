@@ -28,6 +28,7 @@ const COLLECT_TIMEOUT: Duration = Duration::from_secs(15);
 impl Client {
     /// Returns the guarantee that `key` names. Of several with one segments root, it is any one
     /// whose data can be rebuilt. Of several reports of one package, it is the one that refine gives.
+    /// The package need not be certified: see [`Self::find_certified_guarantee`].
     pub async fn find_guarantee(&self, key: GuaranteeKey) -> Result<VerifiedGuarantee, Error> {
         let guarantees = self.find_guarantees(key).await?;
         let is_repeated = guarantees.len() > 1;
@@ -47,7 +48,7 @@ impl Client {
     }
 
     /// Returns the one or more guarantees that `key` names.
-    async fn find_guarantees(&self, key: GuaranteeKey) -> Result<Vec<VerifiedGuarantee>, Error> {
+    pub(crate) async fn find_guarantees(&self, key: GuaranteeKey) -> Result<Vec<VerifiedGuarantee>, Error> {
         let look_up = || async move {
             let guarantees = self.look_up_keys(&[key]).await?.concat();
             match (key, guarantees.len()) {

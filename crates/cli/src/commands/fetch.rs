@@ -4,6 +4,7 @@ use std::{ops::RangeInclusive, path::PathBuf};
 
 use anyhow::{Result, ensure};
 use coreguard_client::Source;
+use futures::FutureExt;
 
 use crate::{
     inputs::{PackageArgs, parse_index_range},
@@ -61,13 +62,16 @@ pub async fn run(command: Command) -> Result<Report> {
                     }
                 })
             };
-            let (contents, package) =
-                tokio::try_join!(fetch, async { Ok(client.find_package(&guarantee).await) })?;
+            let (contents, package, is_certified) = tokio::try_join!(
+                fetch,
+                client.find_package(&guarantee).map(Ok),
+                args.package.check_certified(client, &guarantee).map(Ok)
+            )?;
             write_output(&args.output, &contents)?;
 
             let report = Report::from_guarantee(client.parameters(), &guarantee)
                 .with_package(package.as_ref());
-            Ok(report.with("byte_count", contents.len()))
+            Ok(report.with("is_certified", is_certified).with("byte_count", contents.len()))
         })
         .await
 }

@@ -8,9 +8,22 @@ use coreguard_runtime::{Pool, run_blocking};
 
 use super::commitment::Commitment;
 
-/// Returns `None` only if the network retains no input that has `commitment`.
+/// Returns an input only if it is certified, since the rollup's other nodes must be able to read it
+/// too. Returns `None` only if the network retains no input that has `commitment`.
 pub async fn fetch_input(client: &Client, commitment: Commitment) -> Result<Option<Bytes>, Error> {
     let key = GuaranteeKey::SegmentsRoot(commitment.segments_root);
+    let (input, certification) = tokio::join!(
+        fetch_guaranteed_input(client, key, commitment),
+        client.find_certified_guarantee(key)
+    );
+    input?.map(|input| certification.map(|_| input)).transpose()
+}
+
+async fn fetch_guaranteed_input(
+    client: &Client,
+    key: GuaranteeKey,
+    commitment: Commitment,
+) -> Result<Option<Bytes>, Error> {
     let indices = Vec::from_iter(0..commitment.count_segments());
     match client.fetch_segments_by_key(key, &indices).await {
         Ok(segments) => {

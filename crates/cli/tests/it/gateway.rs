@@ -7,8 +7,10 @@ use std::{
     thread,
 };
 
+use coreguard_client::compute_file_root;
 use coreguard_protocol::{ChainView, Network, Schedule};
 use rustix::process::{Signal, kill_process};
+use serde_json::Value;
 
 use crate::{
     harness::{Process, Workspace, wait_until},
@@ -75,6 +77,15 @@ fn count_packages(workspace: &Workspace, core: u16) -> usize {
     listing["packages"].as_array().unwrap().len()
 }
 
+/// Signals two validators that are not the first guarantors of core 0. The other four are no quorum.
+fn signal_two_assurers(workspace: &Workspace, signal: Signal) {
+    let network = Network::from_json(&workspace.read_text("net/network.json")).unwrap();
+    let group = Schedule::new(network).get_epoch(0).unwrap().get_guarantors(0, 0).unwrap();
+    for index in (0..6).filter(|index| !group.contains(index)).take(2) {
+        kill_process(workspace.get_validator_pid(index), signal).unwrap();
+    }
+}
+
 #[test]
 fn any_gateway_reads_an_input_and_only_absent_ones_are_not_found() {
     let workspace = Workspace::new();
@@ -135,6 +146,37 @@ fn an_outage_gives_503_and_never_404() {
 
     workspace.kill_validators(3..6);
     gateway.send_get(&commitment).assert_status(503, "");
+}
+
+#[test]
+fn guaranteed_input_is_served_only_once_it_is_certified() {
+    let workspace = Workspace::new();
+    let _devnet = workspace.start_devnet("--slot-ms 1000 --rotation-slots 600");
+    let writer = Gateway::start(&workspace, "--key net/builder.key --core 0");
+    let (reader, input) = (Gateway::start(&workspace, ""), b"batch");
+    let root = compute_file_root(input).unwrap().0;
+    let commitment = [
+        &writer.put_input(b"other")[..ROOT_OFFSET],
+        root.as_slice(),
+        blake3::hash(input).as_bytes(),
+    ]
+    .concat();
+    let fetch = format!(
+        "fetch file --network net/network.json --segments-root {} --output copy",
+        hex::encode(root)
+    );
+
+    signal_two_assurers(&workspace, Signal::STOP);
+    let put_response = writer.send_put(input);
+    let (get_response, report) = (reader.send_get(&commitment), workspace.run_json(&fetch));
+    signal_two_assurers(&workspace, Signal::CONT);
+    put_response.assert_status(503, "");
+    get_response.assert_status(503, "no quorum of validators confirms");
+    assert_eq!(report.get("is_certified"), Some(&Value::Null));
+
+    wait_until(|| writer.send_put(input).status == 200);
+    reader.assert_input(&commitment, input);
+    assert_eq!(workspace.run_json(&fetch)["is_certified"], true);
 }
 
 #[test]
@@ -260,16 +302,9 @@ fn check_retry_after_pause(options: &str, expected_message: &str) {
     let workspace = Workspace::new();
     let _devnet = workspace.start_devnet("--slot-ms 1000 --rotation-slots 600");
     let gateway = Gateway::start(&workspace, &format!("--key net/builder.key --core 0 {options}"));
-    let network = Network::from_json(&workspace.read_text("net/network.json")).unwrap();
-    let group = Schedule::new(network).get_epoch(0).unwrap().get_guarantors(0, 0).unwrap();
-    let send_signal = |signal| {
-        for index in (0..6).filter(|index| !group.contains(index)).take(2) {
-            kill_process(workspace.get_validator_pid(index), signal).unwrap();
-        }
-    };
-    send_signal(Signal::STOP);
+    signal_two_assurers(&workspace, Signal::STOP);
     let response = gateway.send_put(b"batch");
-    send_signal(Signal::CONT);
+    signal_two_assurers(&workspace, Signal::CONT);
     response.assert_status(503, expected_message);
     wait_until(|| get_path(gateway.address, "/ready").status == 200);
     wait_until(|| gateway.send_put(b"batch").status == 200);

@@ -166,7 +166,9 @@ impl Client {
             }
             result = verify().await;
         }
-        result.map_err(AttemptError::from_invalid_status)
+        let receipt = result.map_err(AttemptError::from_invalid_status)?;
+        self.certified_reports.insert(receipt.guarantee());
+        Ok(receipt)
     }
 }
 

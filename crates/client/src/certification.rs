@@ -1,0 +1,71 @@
+//! Finds a certified package by a key. A guarantee alone does not prove that others can read its data.
+
+use std::{collections::BTreeSet, ops::ControlFlow};
+
+use coreguard_protocol::{
+    VerifiedGuarantee,
+    messages::{GuaranteeKey, ListPosition},
+};
+use parking_lot::Mutex;
+
+use crate::{Client, Error, Source};
+
+const MAX_CACHED_REPORTS: usize = 4_096;
+
+/// The newest reports that the client knows to be certified. That stays true in a later outage.
+#[derive(Default)]
+pub(crate) struct CertifiedReports(Mutex<BTreeSet<ListPosition>>);
+
+impl CertifiedReports {
+    pub fn insert(&self, guarantee: &VerifiedGuarantee) {
+        let mut positions = self.0.lock();
+        positions.insert(guarantee.into());
+        if positions.len() > MAX_CACHED_REPORTS {
+            positions.pop_first();
+        }
+    }
+
+    fn contains(&self, guarantee: &VerifiedGuarantee) -> bool {
+        self.0.lock().contains(&guarantee.into())
+    }
+}
+
+impl Client {
+    /// As [`Self::find_guarantee`], but only for a package whose receipt this client has verified, or
+    /// that [`Self::check_certified`] confirms. Otherwise it fails with [`Error::UnconfirmedPackage`].
+    pub async fn find_certified_guarantee(
+        &self,
+        key: GuaranteeKey,
+    ) -> Result<VerifiedGuarantee, Error> {
+        let found = self.find_guarantees(key).await?;
+        let mut certified = self.select_certified(&found).await?;
+        // A lookup returns only a few of the packages with one root.
+        if let (None, GuaranteeKey::SegmentsRoot(root)) = (&certified, key) {
+            let (options, mut others) = (self.prepare_read(&found, Source::Any).await?, Vec::new());
+            let collect = |other: VerifiedGuarantee| {
+                let is_new = found.iter().all(|known| known.report_hash() != other.report_hash());
+                others.extend(is_new.then_some(other));
+                ControlFlow::<()>::Continue(())
+            };
+            _ = self.recovery.visit_exporters(root, options, collect).await?;
+            certified = self.select_certified(&others).await?;
+        }
+        certified.ok_or(Error::UnconfirmedPackage(key))
+    }
+
+    async fn select_certified(
+        &self,
+        guarantees: &[VerifiedGuarantee],
+    ) -> Result<Option<VerifiedGuarantee>, Error> {
+        let is_cached = |guarantee: &&VerifiedGuarantee| {
+            self.certified_reports.contains(guarantee) && !self.recovery.may_be_expired(guarantee)
+        };
+        if let Some(cached) = guarantees.iter().find(is_cached) {
+            return Ok(Some(cached.clone()));
+        }
+        let results = guarantees.iter().zip(self.check_certified(guarantees).await?);
+        let certified = results.filter(|(_, result)| *result == Some(true));
+        let newest = certified.map(|(guarantee, _)| guarantee).max_by_key(|each| each.anchor_slot());
+        Ok(newest.inspect(|guarantee| self.certified_reports.insert(guarantee)).cloned())
+    }
+}
