@@ -49,6 +49,9 @@ pub struct EndpointConfig {
     pub link_mbit: u32,
     /// Seeds the dial order and QUIC's non-cryptographic choices.
     pub seed: u64,
+    /// Whether the previous process of this identity was release 0.3.0 or older. Its connection IDs
+    /// cannot be validated, so for some minutes a packet with any ID gets a stateless reset.
+    pub has_untagged_connections: bool,
     /// Limits on peers that are not validators.
     pub outsider_limits: OutsiderLimits,
     /// As [`OutsiderLimits::max_buffered_bytes`], for all other connections together.
@@ -71,6 +74,7 @@ impl EndpointConfig {
             loopback_mtu: 16_000,
             link_mbit: 500,
             seed: 0,
+            has_untagged_connections: false,
             outsider_limits: OutsiderLimits::default(),
             max_validator_buffered_bytes: 512 << 20,
             #[cfg(feature = "fault-injection")]

@@ -17,6 +17,7 @@ mod mtu;
 mod parity;
 mod quic;
 mod reordering;
+mod resets;
 mod scheduler;
 #[cfg(feature = "simulation")]
 pub mod simulation;

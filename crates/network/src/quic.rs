@@ -2,17 +2,16 @@
 
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 
-use quinn_proto::{
-    ClientConfig, NoneTokenStore, RandomConnectionIdGenerator, ServerConfig, TransportConfig,
-    crypto,
-};
+use quinn_proto::{ClientConfig, NoneTokenStore, ServerConfig, TransportConfig, crypto};
 use ring::hmac;
 
 use crate::{
     EndpointConfig, Error, PeerId, Result, Role,
     congestion::Path,
+    engine::get_now,
     mtu::{MTU_RANGE, MtuCache},
     reordering::PacketFilter,
+    resets::TaggedIdGenerator,
     tls::{QUIC_VERSION, Tls},
 };
 
@@ -24,6 +23,8 @@ const CONNECTION_WINDOW_BYTES: u32 = 3 * STREAM_WINDOW_BYTES;
 const PARITY_BUFFER_BYTES: usize = 16 << 10;
 /// quinn allocates table entries for the whole limit, so it starts low and grows with use.
 pub(crate) const INITIAL_STREAM_LIMIT: u32 = 24;
+/// Twice the time for which a client keeps an idle connection.
+const UNTAGGED_ID_TIMEOUT: Duration = Duration::from_secs(600);
 
 /// Builds the `quinn-proto` configuration of the endpoint and of each connection.
 pub(crate) struct QuicSettings {
@@ -71,11 +72,15 @@ impl QuicSettings {
         let reset_key = blake3::derive_key("coreguard stateless reset", &self.config.secret_key);
         let reset_key = Arc::new(hmac::Key::new(hmac::HMAC_SHA256, &reset_key));
         let mut config = quinn_proto::EndpointConfig::new(reset_key);
+        let id_generator = TaggedIdGenerator {
+            key: blake3::derive_key("coreguard connection ID", &self.config.secret_key),
+            untagged_deadline: (self.config.has_untagged_connections)
+                .then(|| get_now() + UNTAGGED_ID_TIMEOUT),
+        };
         config
-            // Not seeded: a restarted endpoint must not reissue the IDs of its stale connections.
-            .cid_generator(|| Box::new(RandomConnectionIdGenerator::default()))
+            .cid_generator(move || Box::new(id_generator.clone()))
             .supported_versions(vec![QUIC_VERSION])
-            // After a restart every peer needs a reset. Each is smaller than its trigger.
+            // This interval is for all addresses together. `ResetLimiter` applies it to each one.
             .min_reset_interval(Duration::ZERO)
             // A datagram without that bit belongs to a batch.
             .grease_quic_bit(false)

@@ -23,6 +23,7 @@
 mod addresses;
 mod chain;
 mod config;
+mod connection_ids;
 mod custody;
 mod distribution;
 mod environment;

@@ -21,6 +21,7 @@ use crate::{
         Chain, ClockChecker, FloorKeeper, Peers, RetentionClock, SavedFloor, ScheduleFollower,
         ScheduleLog,
     },
+    connection_ids::record_tagged_ids,
     custody::{Custody, DataDirectory, Retirement, Synchronizer},
     distribution::{Assurer, Distributor},
     events::EventSender,
@@ -118,9 +119,10 @@ impl Node {
             identity: Identity { network_id, validator_key: key.public().to_bytes() },
             retention_slots: network.parameters().retention_slots,
         };
-        let (directory, floor, retention_clock, schedule_log) =
+        let (directory, floor, retention_clock, schedule_log, has_untagged_connections) =
             run_blocking(Pool::Short, move || {
                 let directory = DataDirectory::open(file_system, store_config)?;
+                let is_upgrade = record_tagged_ids(&directory.files);
                 let floor = SavedFloor::load(
                     &directory.files,
                     &directory.signing_log,
@@ -129,7 +131,7 @@ impl Node {
                 let retention_clock =
                     RetentionClock::load(&directory, &floor, network.parameters());
                 let schedule_log = ScheduleLog::load(directory.files.clone(), network);
-                Ok::<_, StartError>((directory, floor, retention_clock, schedule_log))
+                Ok::<_, StartError>((directory, floor, retention_clock, schedule_log, is_upgrade))
             })
             .await?;
         let clock = Arc::new(FlooredClock::new(clock, MAX_CLOCK_SKEW));
@@ -145,6 +147,7 @@ impl Node {
             loopback_mtu: settings.mtu.unwrap_or(defaults.loopback_mtu),
             link_mbit: settings.link_mbit.get(),
             seed: random_seed,
+            has_untagged_connections,
             #[cfg(feature = "fault-injection")]
             interceptor: environment.interceptor,
             ..defaults

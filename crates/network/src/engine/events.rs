@@ -42,7 +42,10 @@ impl Engine {
     ) -> Option<Transmit> {
         let Datagram { meta, original, .. } = datagram;
         match self.route_datagram(datagram, buffer, now)? {
-            DatagramEvent::Response(transmit) => Some(transmit),
+            DatagramEvent::Response(transmit) => self
+                .reset_limiter
+                .admit_reply(buffer, transmit.destination, now)
+                .then_some(transmit),
             DatagramEvent::NewConnection(incoming) => self.handle_initial(incoming, buffer, now),
             DatagramEvent::ConnectionEvent(handle, event) => {
                 let key = self.find_connection(handle)?;

@@ -47,7 +47,10 @@ use self::{
     streams::{Accepted, StreamState},
 };
 pub(crate) use self::{driver::run_driver, receiving::Chunks};
-use crate::{EndpointStats, congestion::Uplink, quic::QuicSettings, scheduler::Scheduler, socket};
+use crate::{
+    EndpointStats, congestion::Uplink, quic::QuicSettings, resets::ResetLimiter,
+    scheduler::Scheduler, socket,
+};
 
 slotmap::new_key_type! {
     pub(crate) struct ConnectionKey;
@@ -77,6 +80,7 @@ pub(crate) struct Engine {
     pub dial_started: Arc<tokio::sync::Notify>,
     dialer: Dialer,
     prober: Prober,
+    reset_limiter: ResetLimiter,
     outsiders: BTreeSet<ConnectionKey>,
     /// The sums of the connections' accounts: of validators, then of outsiders.
     buffered_bytes: [usize; 2],
@@ -117,6 +121,7 @@ impl Engine {
             dial_started: Arc::default(),
             dialer: Dialer::new(settings.derive_seed("coreguard dial order")),
             prober: Prober::new(settings.get_local_id(), now),
+            reset_limiter: ResetLimiter::default(),
             outsiders: BTreeSet::new(),
             buffered_bytes: [0; 2],
             unowned_streams: BTreeSet::new(),
@@ -242,6 +247,6 @@ fn wake(waker: &mut Option<Waker>) {
 }
 
 /// Returns Tokio's time, which a simulation controls.
-fn get_now() -> Instant {
+pub(crate) fn get_now() -> Instant {
     tokio::time::Instant::now().into_std()
 }

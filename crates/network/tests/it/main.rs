@@ -13,6 +13,7 @@ mod outsiders;
 mod parity;
 mod rebinding;
 mod reordering;
+mod resets;
 mod scheduling;
 mod slow_peers;
 mod sockets;
