@@ -1,10 +1,15 @@
 //! The initiator's side of a [`Method`]. The caller applies any timeout.
+//!
+//! An idle connection sends nothing, so only a request reveals that its peer has restarted or closed
+//! it. A request that loses its connection before the first reply is therefore sent once more, on a
+//! new connection. A method must tolerate that repetition.
 
 use std::marker::PhantomData;
 
 use bytes::Bytes;
 use coreguard_network::{Endpoint, Error, PeerDetails, ReceiveHalf, Stream, TrafficClass};
 use coreguard_protocol::{Reason, Refusal, codec::DecodeError};
+use futures::FutureExt;
 use tokio::time::error::Elapsed;
 
 use crate::{Method, ReplyOf, RequestOf, format::Format};
@@ -33,7 +38,17 @@ impl CallError {
 /// The replies to a request that has been sent.
 pub struct Replies<M> {
     receiver: ReceiveHalf,
+    /// Present while the request may be sent again.
+    request: Option<Box<Request>>,
     method: PhantomData<M>,
+}
+
+struct Request {
+    endpoint: Endpoint,
+    peer: PeerDetails,
+    class: TrafficClass,
+    messages: Vec<Bytes>,
+    is_dormant: bool,
 }
 
 /// Sends `request` to `peer`, and returns the only reply.
@@ -53,10 +68,16 @@ pub async fn start_call<M: Method>(
     class: TrafficClass,
     request: &RequestOf<M>,
 ) -> Result<Replies<M>, CallError> {
-    send_request(endpoint.open(peer, M::KIND, class).await?, M::Request::encode(request)).await
+    let (endpoint, peer) = (endpoint.clone(), peer.clone());
+    let messages = M::Request::encode(request).collect();
+    let request = Box::new(Request { endpoint, peer, class, messages, is_dormant: false });
+    match request.send::<M>().await {
+        Err(CallError::Transport(Error::ConnectionLost(_))) => request.send().boxed().await,
+        replies => Ok(Replies { request: Some(request), ..replies? }),
+    }
 }
 
-/// As [`call`], on a stream from [`Endpoint::open_short`].
+/// As [`call`], on a stream from [`Endpoint::open_short`], and without a repetition.
 pub async fn call_short<M: Method>(
     endpoint: &Endpoint,
     peer: &PeerDetails,
@@ -76,18 +97,38 @@ async fn send_request<M>(
     let (mut sender, receiver) = stream.split();
     sender.send_all(messages).await?;
     sender.finish();
-    Ok(Replies { receiver, method: PhantomData })
+    Ok(Replies { receiver, request: None, method: PhantomData })
+}
+
+impl Request {
+    async fn send<M: Method>(&self) -> Result<Replies<M>, CallError> {
+        let stream = self.endpoint.open(&self.peer, M::KIND, self.class).await?;
+        let mut replies = send_request(stream, self.messages.iter().cloned()).await?;
+        if self.is_dormant {
+            replies.set_dormant(true);
+        }
+        Ok(replies)
+    }
 }
 
 impl<M: Method> Replies<M> {
     /// See [`ReceiveHalf::set_dormant`].
     pub fn set_dormant(&mut self, is_dormant: bool) {
         self.receiver.set_dormant(is_dormant);
+        self.request.iter_mut().for_each(|request| request.is_dormant = is_dormant);
     }
 
     /// Receives the next reply. `max_len` can lower the method's limit on each message.
     pub async fn receive(&mut self, max_len: usize) -> Result<ReplyOf<M>, CallError> {
-        M::Reply::receive(&mut self.receiver, max_len).await
+        loop {
+            let reply = M::Reply::receive(&mut self.receiver, max_len).await;
+            match (reply, self.request.take()) {
+                (Err(CallError::Transport(Error::ConnectionLost(_))), Some(request)) => {
+                    *self = request.send().boxed().await?;
+                }
+                (reply, _) => return reply,
+            }
+        }
     }
 
     /// As [`Self::receive`], and fails unless the stream then ends.

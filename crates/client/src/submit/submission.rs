@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, future::ready, pin::pin, time::Duration};
 
+use coreguard_network::Error;
 use coreguard_protocol::{CoreIndex, Public, Refusal, Slot, ValIndex, VerifiedReceipt};
 use futures::{
     FutureExt, StreamExt,
@@ -295,12 +296,17 @@ impl Client {
                 to_event_kind(update).into_iter().for_each(report_event);
                 ready(())
             };
-            self.run_attempt(guarantor, package, false, &observer.verification_lock, report_update)
-                .await
-                .map_err(|error| {
-                    report_event(EventKind::Failed(error.clone()));
-                    SubmitError::Attempt(error)
-                })
+            let lock = &observer.verification_lock;
+            let run_attempt = || self.run_attempt(guarantor, package, false, lock, &report_update);
+            let mut result = run_attempt().await;
+            // As in `coreguard_request::call`. Other submissions retry through `Failover`.
+            if let Err(AttemptError::Transport(Error::ConnectionLost(_))) = result {
+                result = run_attempt().await;
+            }
+            result.map_err(|error| {
+                report_event(EventKind::Failed(error.clone()));
+                SubmitError::Attempt(error)
+            })
         };
         observer.apply_timeout(self.check_report_during(package, &observer, submission)).await
     }

@@ -44,6 +44,7 @@ mod silent_holders;
 mod slow_authority;
 mod slow_reads;
 mod slow_uploads;
+mod stale_connections;
 mod standard_streams;
 mod status;
 mod storage;
