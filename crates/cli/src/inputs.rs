@@ -18,7 +18,7 @@ use coreguard_protocol::{
     hex::parse_hex,
     messages::{GuaranteeKey, MAX_RECORD_LIST_LEN},
 };
-use coreguard_runtime::{read_limited, read_limited_text};
+use coreguard_runtime::{format_unreadable_path, read_limited, read_limited_text};
 
 /// The path that means standard input or standard output.
 pub const STANDARD_STREAM: &str = "-";
@@ -260,7 +260,7 @@ fn read_input<T>(path: &Path, read: impl FnOnce(Box<dyn Read>) -> io::Result<T>)
     static IS_STDIN_CONSUMED: AtomicBool = AtomicBool::new(false);
     if path != STANDARD_STREAM {
         let result = File::open(path).and_then(|file| read(Box::new(file)));
-        return result.with_context(|| format!("cannot read {}", path.display()));
+        return result.with_context(|| format!("cannot read {}", format_unreadable_path(path)));
     }
     ensure!(
         !IS_STDIN_CONSUMED.swap(true, Ordering::Relaxed),

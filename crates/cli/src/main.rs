@@ -3,6 +3,7 @@
 //! Results go to standard output, and progress and logs to standard error. The exit status is 0 on
 //! success, 1 on failure and 2 on a usage error.
 
+mod arguments;
 mod authority_monitor;
 mod commands;
 mod cursor_file;
@@ -88,7 +89,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    let Cli { command, json } = Cli::parse();
+    let Cli { command, json } = arguments::parse_arguments();
     match command {
         Command::Run(_) | Command::Submit(_) | Command::Fetch(_) => {
             configure_short_lived_allocator();

@@ -30,6 +30,12 @@ pub fn build_runtime(thread_count: NonZeroUsize) -> Result<Runtime> {
     build_executor(thread_count).context("cannot start the async runtime")
 }
 
+/// Lets a service outlive its terminal and a log rotation's SIGHUP. It must be called inside a runtime,
+/// and lasts as long as the process, because tokio never restores the default action of a signal.
+pub fn ignore_hangup() -> Result<()> {
+    Ok(signal(SignalKind::hangup()).map(drop)?)
+}
+
 /// Handles SIGINT and SIGTERM from now on, and returns a future that completes on either.
 pub fn listen_for_shutdown() -> Result<impl Future<Output = ()>> {
     let mut interrupt = signal(SignalKind::interrupt())?;

@@ -65,7 +65,8 @@ impl Client {
         }
         let results = guarantees.iter().zip(self.check_certified(guarantees).await?);
         let certified = results.filter(|(_, result)| *result == Some(true));
-        let newest = certified.map(|(guarantee, _)| guarantee).max_by_key(|each| each.anchor_slot());
+        let newest =
+            certified.map(|(guarantee, _)| guarantee).max_by_key(|each| each.anchor_slot());
         Ok(newest.inspect(|guarantee| self.certified_reports.insert(guarantee)).cloned())
     }
 }

@@ -22,7 +22,8 @@ use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
-    Error, RequestError, addresses::AddressFetcher, builders::BuilderCache, certification::CertifiedReports, submit::SlowGuarantors,
+    Error, RequestError, addresses::AddressFetcher, builders::BuilderCache,
+    certification::CertifiedReports, submit::SlowGuarantors,
 };
 
 /// The limit on one small request, including its handshake.

@@ -69,7 +69,7 @@ impl Client {
         self.fetch_epochs(0..EpochIndex::MAX).await
     }
 
-    /// Returns once any validator answers, or fails with [`Error::NoValidatorAnswered`].
+    /// Returns once any validator answers, or fails with [`Self::explain_silence`].
     pub async fn check_reachable(&self) -> Result<(), Error> {
         let index = self.get_current_epoch_index().max(self.schedule.end_epoch());
         self.search_new_records(index..index.saturating_add(1)).await.map(drop)
@@ -93,7 +93,24 @@ impl Client {
     async fn search_new_records(&self, epochs: Range<EpochIndex>) -> Result<bool, Error> {
         let search =
             self.recovery.search_records(&self.schedule_fetcher, &self.bootstrap_peers, epochs);
-        search.await.ok_or(Error::NoValidatorAnswered)
+        search.await.ok_or_else(|| self.explain_silence())
+    }
+
+    /// Returns the error for a call that no validator has answered.
+    pub fn explain_silence(&self) -> Error {
+        let stats = self.endpoint.get_stats();
+        // A client that has had answers from its own network sees an outage.
+        match stats.other_network_count > 0 && !self.has_reached_validator() {
+            true => Error::OtherNetwork,
+            false => Error::NoValidatorAnswered,
+        }
+    }
+
+    fn has_reached_validator(&self) -> bool {
+        let record = self.schedule.get_last_record();
+        (record.roster.validators.iter()).any(|validator| {
+            self.endpoint.get_peer_state(&validator.to_peer().id).answered_at.is_some()
+        })
     }
 
     /// Returns the schedule for receipts, which has only records that the caller has supplied or

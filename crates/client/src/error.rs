@@ -22,6 +22,11 @@ pub enum Error {
     )]
     NoValidatorAnswered,
     #[error(
+        "no validator answered, and some of their addresses belong to another network; check that \
+         network.json is that of the running network"
+    )]
+    OtherNetwork,
+    #[error(
         "no schedule record covers epoch {epoch}: the schedule ends before epoch {end_epoch}; \
          check the local clock and that the network's authority is running"
     )]

@@ -48,7 +48,10 @@ impl Client {
     }
 
     /// Returns the one or more guarantees that `key` names.
-    pub(crate) async fn find_guarantees(&self, key: GuaranteeKey) -> Result<Vec<VerifiedGuarantee>, Error> {
+    pub(crate) async fn find_guarantees(
+        &self,
+        key: GuaranteeKey,
+    ) -> Result<Vec<VerifiedGuarantee>, Error> {
         let look_up = || async move {
             let guarantees = self.look_up_keys(&[key]).await?.concat();
             match (key, guarantees.len()) {

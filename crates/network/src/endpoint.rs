@@ -77,6 +77,8 @@ pub struct EndpointStats {
     pub opened_batch_streams: u64,
     /// Handshakes started by this endpoint.
     pub dial_count: u64,
+    /// Those of them that the peer refused because it has another network ID.
+    pub other_network_count: u64,
     /// UDP payload bytes sent.
     pub sent_bytes: u64,
     /// UDP payload bytes received.

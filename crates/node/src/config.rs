@@ -8,8 +8,10 @@ use std::{
     thread::available_parallelism,
 };
 
-use coreguard_protocol::{HostPort, PeerDetails, Public, hex::Hex};
-use coreguard_runtime::read_limited_text;
+use coreguard_protocol::{HostPort, PeerDetails, Public, Seed, hex::Hex};
+use coreguard_runtime::{
+    UnexpandedPath, check_expanded, format_unreadable_path, mask_secrets, read_limited_text,
+};
 use serde::{Deserialize, Serialize};
 use serde_with::{DisplayFromStr, serde_as};
 
@@ -44,9 +46,13 @@ pub struct Config {
 #[allow(missing_docs)]
 pub enum ConfigError {
     #[error("cannot read {path}")]
-    Read { path: PathBuf, source: io::Error },
-    #[error("{path} is invalid")]
-    Parse { path: PathBuf, source: toml::de::Error },
+    Read { path: String, source: io::Error },
+    #[error("{path} is invalid: {message}")]
+    Parse { path: PathBuf, message: String },
+    #[error("{path} has an invalid {key}")]
+    UnexpandedPath { path: PathBuf, key: &'static str, source: UnexpandedPath },
+    #[error("{path} is invalid: {key} looks like a secret key, but must be a path")]
+    InlineKey { path: PathBuf, key: &'static str },
     #[error("{path} is invalid: {key} is empty, but must be a path")]
     EmptyPath { path: PathBuf, key: &'static str },
 }
@@ -61,9 +67,11 @@ impl Config {
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
         let text = fs::File::open(path)
             .and_then(read_limited_text)
-            .map_err(|source| ConfigError::Read { path: path.into(), source })?;
-        let mut config: Self = toml::from_str(&text)
-            .map_err(|source| ConfigError::Parse { path: path.into(), source })?;
+            .map_err(|source| ConfigError::Read { path: format_unreadable_path(path), source })?;
+        let mut config: Self = toml::from_str(&text).map_err(|error| ConfigError::Parse {
+            path: path.into(),
+            message: mask_secrets(&error.to_string()),
+        })?;
         // The files of earlier releases have these two keys.
         Settings {
             import_path: config.settings.import_path,
@@ -79,7 +87,16 @@ impl Config {
             if file.as_os_str().is_empty() {
                 return Err(ConfigError::EmptyPath { path: path.into(), key });
             }
+            check_expanded(directory, file).map_err(|source| ConfigError::UnexpandedPath {
+                path: path.into(),
+                key,
+                source,
+            })?;
+            let is_key = file.to_string_lossy().parse::<Seed>().is_ok();
             *file = directory.join(&file);
+            if is_key && !file.exists() {
+                return Err(ConfigError::InlineKey { path: path.into(), key });
+            }
         }
         Ok(config)
     }

@@ -9,6 +9,7 @@ mod executor;
 mod rate_limiter;
 mod reading;
 mod thread_pool;
+mod user_input;
 mod workers;
 
 pub use backoff::Backoff;
@@ -17,6 +18,7 @@ pub use clock::{Clock, FlooredClock, RawClock, SystemClock, TokioClock, get_thre
 pub use executor::{EXECUTOR_THREAD_NAME, build_client_executor, build_executor};
 pub use rate_limiter::RateLimiter;
 pub use reading::{read_limited, read_limited_text};
+pub use user_input::{UnexpandedPath, check_expanded, format_unreadable_path, mask_secrets};
 pub use workers::{
     LatencyModel, PausablePool, Pool, enable_inline_execution,
     enable_inline_execution_with_latency, get_cpu_count, release_free_memory, run_blocking,

@@ -19,7 +19,7 @@ use crate::{
     http::{bind_listener, serve_requests},
     inputs::{NetworkArg, load_seed},
     output::{Report, print_text},
-    process::{build_runtime, raise_open_file_limit, run_on_runtime},
+    process::{build_runtime, ignore_hangup, raise_open_file_limit, run_on_runtime},
 };
 
 /// One thread moves packets while the other copies an HTTP body.
@@ -64,6 +64,7 @@ pub fn run(args: Args) -> Result<Report> {
 }
 
 async fn serve_gateway(args: &Args, client: &Client) -> Result<()> {
+    ignore_hangup()?;
     let (cores, core_count) =
         (BTreeSet::from_iter(args.cores.clone()), client.parameters().core_count());
     if let Some(&core) = cores.last() {

@@ -22,7 +22,7 @@ use crate::{
     http::bind_listener,
     inputs::{NetworkArg, NetworkFileArg, ParameterArgs, STANDARD_STREAM, load_seed, read_text},
     output::{Report, create_output, format_time, print_text},
-    process::{run_interruptible, run_until_shutdown},
+    process::{ignore_hangup, run_interruptible, run_until_shutdown},
 };
 
 #[derive(clap::Subcommand)]
@@ -139,6 +139,7 @@ async fn run_authority(args: AuthorityArgs) -> Result<Report> {
     if args.once {
         authority.run_once(state_path).await?;
     } else {
+        ignore_hangup()?;
         if let Some(address) = args.listen {
             let listener = bind_listener(address, "--listen").await?;
             print_text(format_args!("ready: http://{}\n", listener.local_addr()?))?;
@@ -232,7 +233,7 @@ async fn list_peers(client: &Client) -> Result<Report> {
         .filter(|(_, answer)| answer.is_ok())
         .map(|(validator, _)| client.get_reached_peer(validator).to_string())
         .collect();
-    ensure!(!peers.is_empty(), coreguard_client::Error::NoValidatorAnswered);
+    ensure!(!peers.is_empty(), client.explain_silence());
     Ok(Report::default().with_text(peers.join("\n") + "\n").with("peers", peers))
 }
 

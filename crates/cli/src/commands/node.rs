@@ -15,7 +15,7 @@ use tokio::{net::unix::pipe, time::sleep};
 use crate::{
     inputs::{load_network, load_records, load_seed},
     output::Report,
-    process::{build_runtime, listen_for_shutdown, raise_open_file_limit},
+    process::{build_runtime, ignore_hangup, listen_for_shutdown, raise_open_file_limit},
 };
 const HEALTH_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -43,10 +43,15 @@ pub fn run(args: Args) -> Result<Report> {
 
 async fn run_node(config: Config, args: Args) -> Result<()> {
     let Args { records, exit_on_stdin_close, .. } = args;
+    ignore_hangup()?;
     let shutdown_signal = listen_for_shutdown()?;
     let (network, seed) = (load_network(&config.network_file)?, load_seed(&config.key_file)?);
     let environment = bind_environment(&config, &network, &seed)?;
     let data_directory = config.data_directory;
+    if !data_directory.exists() {
+        let path = std::path::absolute(&data_directory)?;
+        tracing::info!(path = %path.display(), "creating an empty data directory");
+    }
     let node = Arc::new(
         Node::start(network, seed, data_directory.clone(), config.settings, environment).await?,
     );

@@ -31,7 +31,7 @@ pub async fn run(args: Args) -> Result<Report> {
     (args.network)
         .run_with_client(async |client| {
             let (status, parameters) = (client.fetch_network_status().await?, client.parameters());
-            ensure!(status.count_live() > 0, coreguard_client::Error::NoValidatorAnswered);
+            ensure!(status.count_live() > 0, client.explain_silence());
             let samples = client.sample_holder_counts(args.samples.into()).await?;
             let rollups = client.fetch_rollups().await?;
             let fewest_holders = samples.iter().min_by_key(|(_, holder_count)| holder_count);

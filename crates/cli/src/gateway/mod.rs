@@ -148,13 +148,19 @@ impl Gateway {
                 StatusCode::BAD_REQUEST,
                 "precomputed commitments are not supported; set --altda.da-service=true",
             ),
-            (Method::GET, "get", text) => self.gets.run_request(self.get_input(text)).await,
-            (Method::GET, "health", "") => build_text_response(StatusCode::OK, "ok"),
-            (Method::GET, "ready", "") => match self.readiness.check_quorum().await {
-                Ok(()) => build_text_response(StatusCode::OK, "ready"),
-                Err(failure) => failure.into_response(),
-            },
-            (Method::GET, "metrics", "") => build_metrics_response(&self.collect_metrics()),
+            (Method::GET | Method::HEAD, "get", text) => {
+                self.gets.run_request(self.get_input(text)).await
+            }
+            (Method::GET | Method::HEAD, "health", "") => build_text_response(StatusCode::OK, "ok"),
+            (Method::GET | Method::HEAD, "ready", "") => {
+                match self.readiness.check_quorum().await {
+                    Ok(()) => build_text_response(StatusCode::OK, "ready"),
+                    Err(failure) => failure.into_response(),
+                }
+            }
+            (Method::GET | Method::HEAD, "metrics", "") => {
+                build_metrics_response(&self.collect_metrics())
+            }
             // With 404, a mistyped server URL would tell a rollup's node that its data is gone.
             _ => build_text_response(
                 StatusCode::BAD_REQUEST,

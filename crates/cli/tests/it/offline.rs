@@ -120,3 +120,85 @@ fn output_never_replaces_an_unreadable_key_file() {
     let line = format!("receipt --network missing --package {} --output 1.key", "00".repeat(32));
     workspace.assert_failure(&line, 1, "a key file");
 }
+
+#[test]
+fn errors_never_quote_a_secret_key() {
+    let workspace = Workspace::new();
+    let entries = (1..=6).map(|port| {
+        workspace.run_text(&format!("keygen --output {port}.key --address 127.0.0.1:{port}"))
+    });
+    workspace.write_file("state.toml", entries.collect::<String>());
+    workspace.run_text("network create --key 1.key --desired-state state.toml --output net.json");
+    let key = workspace.read_text("1.key").trim().to_owned();
+    let assert_masked = |line: &str| {
+        let output = workspace.run_command(line);
+        let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+        let is_quoted = text.to_lowercase().contains(&key[18..50]);
+        assert!(!output.status.success() && text.contains("error") && !is_quoted, "{line}: {text}");
+    };
+    let authority = "network authority --network net.json --key 1.key";
+    let config = "network_file = 'net.json'\ndata_directory = 'data'\n";
+    for contents in [
+        key.clone(),
+        format!("\u{feff}{}\r\n", key[2..].to_uppercase()),
+        format!("{config}key_file = '{key}'"),
+        format!("{config}key_file = {key}"),
+        format!("{config}key_file = '{key}"),
+        format!("{config}key_file = '{}'", &key[..60]),
+        format!("{config}key_file = '1.key'\nsecret = '{key}'"),
+        format!("{config}key_file = '1.key'\nworker_threads = '{key}'"),
+        format!("{key} = 1"),
+    ] {
+        workspace.write_file("file", contents);
+        for line in [
+            "node --config file",
+            "network create --key 1.key --desired-state file --output out",
+            &format!("{authority} --desired-state file --once"),
+            "network show --network file",
+            "verify --network net.json file",
+            "follow --network net.json --core 0 --cursor file",
+            "run --program file",
+        ] {
+            assert_masked(line);
+        }
+    }
+    for line in [
+        "show-key --key KEY",
+        "show-key --key 1.key KEY",
+        "KEY",
+        "node --config KEY",
+        "gateway --network net.json --key KEY --core 0",
+        "gateway --network net.json --key 1.key --core KEY",
+        "submit --network net.json --key KEY --core 0 --file net.json --receipt out",
+        &format!("{authority} --desired-state KEY --once"),
+    ] {
+        assert_masked(&line.replace("KEY", &key));
+    }
+    workspace.write_file("file", &key);
+    let error = coreguard_node::Config::load(&workspace.get_path("file")).unwrap_err();
+    assert!(!format!("{error:?}").contains(&key[18..50]));
+}
+
+#[test]
+fn path_that_needs_a_shell_is_refused_unless_it_exists() {
+    let workspace = Workspace::new();
+    let write_config = |data_directory: &str| {
+        let config =
+            format!("network_file='net.json'\nkey_file='key'\ndata_directory='{data_directory}'");
+        workspace.write_file("config.toml", config);
+    };
+    for path in ["~/data", "~user", "$HOME/data", "${STATE_DIRECTORY}", "nodes/$NAME/data"] {
+        write_config(path);
+        workspace.assert_failure("node --config config.toml", 1, "invalid data_directory");
+        for option in ["devnet --slot-ms 5 --dir", "node --config config.toml --records"] {
+            let line = format!("{option}={path}");
+            workspace.assert_failure(&line, 2, "is not expanded");
+        }
+    }
+    // An earlier release has created this directory, and the validator's data is in it.
+    fs::create_dir(workspace.get_path("~")).unwrap();
+    for path in ["~/data", "data~", "nodes/~1"] {
+        write_config(path);
+        workspace.assert_failure("node --config config.toml", 1, "cannot read net.json");
+    }
+}

@@ -9,11 +9,15 @@ use std::{
     time::Duration,
 };
 
-use rustix::{io::ioctl_fionbio, process::Signal};
+use rustix::{
+    io::ioctl_fionbio,
+    process::{Pid, Signal, kill_process},
+};
 use serde_json::Value;
 
 use crate::{
     harness::{Process, Workspace, get_text, wait_until},
+    http::{read_response, start_request},
     operator::reserve_address,
 };
 
@@ -143,4 +147,57 @@ fn file_is_piped_through_submit_verify_and_fetch() {
     let output =
         command.stdin(File::open(workspace.get_path("receipt")).unwrap()).output().unwrap();
     assert!(String::from_utf8_lossy(&output.stderr).contains("only one argument may be -"));
+}
+
+#[test]
+fn services_answer_head_requests_and_outlive_sighup() {
+    let workspace = Workspace::new();
+    let node_address = configure_nodes(&workspace)[0];
+    let mut services = vec![(workspace.spawn_command("node --config 0.toml"), node_address)];
+    for command in ["gateway", "network authority --key 1.key --desired-state state.toml"] {
+        let (process, line) =
+            workspace.start_service(&format!("{command} --network net.json --listen 127.0.0.1:0"));
+        services.push((process, line.trim().split_once("http://").unwrap().1.parse().unwrap()));
+    }
+    for (process, address) in services {
+        wait_for_response(address, "/health", "200 OK");
+        kill_process(Pid::from_child(&process.0), Signal::HUP).unwrap();
+        for (path, expected_status) in [("/health", 200), ("/metrics", 200), ("/ready", 503)] {
+            let response = read_response(start_request(address, &format!("HEAD {path}"), ""));
+            assert_eq!((response.status, response.body.len()), (expected_status, 0), "{path}");
+        }
+        assert!(process.stop(Signal::TERM));
+    }
+}
+
+#[test]
+fn file_of_another_network_is_named_as_the_cause() {
+    let workspace = Workspace::new();
+    let addresses = configure_nodes(&workspace);
+    workspace.run_text("network create --key 1.key --desired-state state.toml --output other.json");
+    let _nodes = Vec::from_iter(
+        (1..6).map(|index| workspace.spawn_command(&format!("node --config {index}.toml"))),
+    );
+    addresses[1..].iter().for_each(|&address| wait_for_response(address, "/health", "200 OK"));
+    for command in
+        ["status", "network peers", "submit --key 1.key --core 0 --file 0.toml --receipt out"]
+    {
+        let line = format!("{command} --network other.json");
+        workspace.assert_failure(
+            &line,
+            1,
+            "error: no validator answered, and some of their addresses",
+        );
+    }
+    workspace.write_file("0.toml", workspace.read_text("0.toml").replace("net.json", "other.json"));
+    for command in [
+        "node --config 0.toml",
+        "gateway --network other.json --key 1.key --core 0 --listen 127.0.0.1:0",
+        "network authority --network other.json --key 1.key --desired-state state.toml",
+        "follow --network other.json --core 0",
+    ] {
+        let log = File::create(workspace.get_path("log")).unwrap();
+        let _process = Process(workspace.build_command(command).stderr(log).spawn().unwrap());
+        wait_until(|| workspace.read_text("log").contains("another network"));
+    }
 }

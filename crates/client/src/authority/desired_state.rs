@@ -89,8 +89,8 @@ pub struct ProgramId(pub CodeHash);
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs)]
 pub enum DesiredStateError {
-    #[error(transparent)]
-    Toml(#[from] toml::de::Error),
+    #[error("{0}")]
+    Toml(String),
     #[error("builder {} lists core {core}, but the core count is {core_count}", to_hex(.builder))]
     UnknownCore { builder: Public, core: CoreIndex, core_count: CoreIndex },
     #[error("builder {} lists core {core} twice, with different quotas", to_hex(.builder))]
@@ -119,6 +119,13 @@ pub enum DesiredStateError {
     Oversize(usize),
     #[error(transparent)]
     Roster(#[from] RosterError),
+}
+
+impl From<toml::de::Error> for DesiredStateError {
+    /// `error` holds the whole text, which may be a key file's.
+    fn from(error: toml::de::Error) -> Self {
+        Self::Toml(coreguard_runtime::mask_secrets(&error.to_string()))
+    }
 }
 
 impl DesiredState<ValidatorEntry> {

@@ -93,7 +93,7 @@ impl Client {
     pub async fn exchange_records(&self) -> Result<Exchange, Error> {
         let answers = self.exchange_with_all(&self.schedule.get_last_record().roster).await;
         if answers.is_empty() {
-            return Err(Error::NoValidatorAnswered);
+            return Err(self.explain_silence());
         }
         Ok(self.summarize_exchange(&answers))
     }

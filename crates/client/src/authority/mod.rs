@@ -53,7 +53,7 @@ const MIN_CLOCK_TOLERANCE: Duration = Duration::from_secs(10);
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs)]
 pub enum AuthorityError {
-    #[error("cannot access {path}")]
+    #[error("cannot access {}", coreguard_runtime::format_unreadable_path(path))]
     File { path: PathBuf, source: io::Error },
     #[error("another authority process is using {0}; stop it first")]
     Locked(PathBuf),

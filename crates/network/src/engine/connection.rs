@@ -4,7 +4,8 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use quinn::udp::RecvMeta;
-use quinn_proto::{ConnectionError, ConnectionHandle, Dir, StreamId, VarInt};
+use quinn_proto::{ConnectionError, ConnectionHandle, Dir, StreamId, TransportErrorCode, VarInt};
+use rustls::AlertDescription::NoApplicationProtocol;
 
 use super::{
     ConnectionKey, Engine, StreamKey, buffers::Account, deadlines::Deadline, liveness::Liveness,
@@ -162,6 +163,11 @@ impl Engine {
         cause: &ConnectionError,
         now: Instant,
     ) {
+        if let ConnectionError::ConnectionClosed(close) = cause
+            && close.error_code == TransportErrorCode::crypto(NoApplicationProtocol.into())
+        {
+            self.record_other_network(key);
+        }
         // After these, dialing again at once would fail in the same way.
         let is_peer_unusable = match cause {
             ConnectionError::ApplicationClosed(close) => {
@@ -170,6 +176,20 @@ impl Engine {
             _ => !self.connections[key].is_established,
         };
         self.end_connection(key, Error::ConnectionLost(cause.to_string()), is_peer_unusable, now);
+    }
+
+    /// Notes that the dial `key` was refused for its ALPN, which contains the network ID.
+    fn record_other_network(&mut self, key: ConnectionKey) {
+        let connection = &self.connections[key];
+        if connection.is_dialed() && !connection.is_established {
+            if self.stats.other_network_count == 0 {
+                tracing::warn!(
+                    address = %connection.quic.remote_address(),
+                    "a validator's address belongs to another network; check that network.json is current"
+                );
+            }
+            self.stats.other_network_count += 1;
+        }
     }
 
     fn end_connection(
