@@ -1,9 +1,10 @@
 //! An OP Stack alt-DA server with generic commitments. `docs/gateway.md` is its manual.
 
-mod backlog;
 mod commitment;
+mod cores;
 mod metrics;
 mod publisher;
+mod queue;
 mod reader;
 mod readiness;
 

@@ -1,13 +1,17 @@
 //! Publishes inputs: one submission for each distinct input, on the least busy core.
 
 use std::{
-    collections::BTreeMap, convert::Infallible, future::pending, ops::Range, sync::Arc,
+    collections::{BTreeMap, BTreeSet},
+    convert::Infallible,
+    future::pending,
+    ops::Range,
+    sync::Arc,
     time::Duration,
 };
 
 use bytes::Bytes;
 use coreguard_client::{
-    Cause, Client, EventKind, PackageBuilder, SubmitError, SubmitEvent, SubmitOptions, Work,
+    Cause, Client, Error, EventKind, PackageBuilder, SubmitError, SubmitEvent, SubmitOptions, Work,
 };
 use coreguard_protocol::{
     CoreIndex, Parameters, Reason, SigningKey, Slot, VerifiedReceipt, WorkPackageHash, hex::to_hex,
@@ -21,10 +25,13 @@ use hyper::StatusCode;
 use parking_lot::Mutex;
 use tokio::{
     sync::OwnedSemaphorePermit,
-    time::{Instant, timeout},
+    time::{Instant, sleep, timeout},
 };
 
-use super::{Failure, backlog::Backlog, commitment::Commitment, readiness::Readiness};
+use super::{Failure, commitment::Commitment, cores::Cores, queue::PutQueue, readiness::Readiness};
+
+/// A request outlasts its timeout by this much, so that a put that started at once reports its cause.
+const TIMEOUT_MARGIN: Duration = Duration::from_millis(500);
 
 type Submission = Shared<BoxFuture<'static, Result<Commitment, Failure>>>;
 
@@ -33,9 +40,8 @@ pub struct Publisher {
     key: SigningKey,
     timeout: Duration,
     readiness: Arc<Readiness>,
-    backlog: Backlog,
-    /// The running submissions of each core. The least recently chosen core is first.
-    core_loads: Mutex<Vec<(CoreIndex, usize)>>,
+    queue: PutQueue,
+    cores: Cores,
     /// Running and recently certified submissions, by their package hash on core 0 at slot 0.
     submissions: Mutex<BTreeMap<WorkPackageHash, Submission>>,
     /// The last package of each submission that failed although it may still be certified.
@@ -82,18 +88,9 @@ impl Publisher {
         timeout: Duration,
         readiness: Arc<Readiness>,
     ) -> Self {
-        let core_loads = Mutex::new(cores.into_iter().map(|core| (core, 0)).collect());
-        let (backlog, submissions, undecided_packages) = Default::default();
-        Self {
-            client,
-            key,
-            timeout,
-            readiness,
-            backlog,
-            core_loads,
-            submissions,
-            undecided_packages,
-        }
+        let cores = Cores::new(key.public(), cores);
+        let (queue, submissions, undecided_packages) = Default::default();
+        Self { client, key, timeout, readiness, queue, cores, submissions, undecided_packages }
     }
 
     /// Returns the commitment of `input` once its receipt has verified.
@@ -120,7 +117,16 @@ impl Publisher {
             biased;
             result = submission => result,
             failure = self.readiness.wait_for_outage() => Err(failure),
+            () = sleep(self.timeout + TIMEOUT_MARGIN) => Err(self.describe_queue_timeout()),
         }
+    }
+
+    fn describe_queue_timeout(&self) -> Failure {
+        Failure::from_outage(format_args!(
+            "no receipt within {:?}, because the put waited behind others for this gateway's uplink \
+             or for its cores' admission rate",
+            self.timeout
+        ))
     }
 
     async fn run_submission(
@@ -132,7 +138,8 @@ impl Publisher {
     ) -> Result<Commitment, Failure> {
         let input_len = input.len() as u32;
         let hash_input = run_blocking(Pool::Short, move || blake3::hash(&input).into());
-        let (result, input_hash) = tokio::join!(self.submit_work(id, &work), hash_input);
+        let (result, input_hash) =
+            tokio::join!(self.submit_work(id, &work, input_len as usize), hash_input);
         let receipt = result.inspect_err(|_| drop(self.submissions.lock().remove(&id)))?;
         let guarantee = receipt.guarantee();
         tracing::info!(
@@ -160,14 +167,18 @@ impl Publisher {
         &self,
         id: WorkPackageHash,
         work: &Work,
+        input_len: usize,
     ) -> Result<VerifiedReceipt, Failure> {
+        let update_queue = (timeout(self.timeout, self.queue.start_put(input_len)).await)
+            .map_err(|_| self.describe_queue_timeout())?;
+        // The wait does not count, or under a lasting load every upload would be cancelled midway.
         let start_time = Instant::now();
-        // The puts in the backlog end by their own timeouts.
-        let update_backlog = self.backlog.wait_for_turn().await;
         loop {
+            // The submission reports a missing record.
+            let unauthorized = self.fetch_unauthorized_cores().await.unwrap_or_default();
             let resumed = self.take_undecided_package(id);
-            let (last_package, update_backlog) =
-                (Arc::new(Mutex::new(resumed)), update_backlog.clone());
+            let (last_package, update_queue) =
+                (Arc::new(Mutex::new(resumed)), update_queue.clone());
             let anchor_slot =
                 resumed.map_or(self.client.get_current_slot(), |package| package.anchor_slot);
             let window_end = self.wait_for_unsigned_window(anchor_slot, &last_package);
@@ -175,13 +186,14 @@ impl Publisher {
                 let last_package = last_package.clone();
                 move |event: SubmitEvent<'_>| {
                     record_package(&mut last_package.lock(), &event);
-                    update_backlog(event);
+                    update_queue(event);
                 }
             };
             let timeout = self.timeout.saturating_sub(start_time.elapsed());
             let options =
                 SubmitOptions { timeout, on_event: Some(Arc::new(on_event)), ..Default::default() };
-            let (core, fallback_cores) = self.acquire_core(resumed.map(|package| package.core));
+            let (core, fallback_cores) =
+                self.cores.acquire_core(resumed.map(|package| package.core), &unauthorized);
             let submission = async {
                 if resumed.is_none() {
                     return (self.client.submit_work(
@@ -201,7 +213,7 @@ impl Publisher {
                 result = submission => Some(result),
                 () = window_end => None,
             };
-            self.release_core(core);
+            self.cores.release_core(core);
             match result {
                 None => {}
                 Some(Err(error)) if needs_new_anchor(&error) => {}
@@ -211,9 +223,11 @@ impl Publisher {
                         .lock()
                         .map(|package| UndecidedPackage { package, failure_time });
                     self.undecided_packages.lock().extend(package.map(|package| (id, package)));
-                    return Err(convert_error(error));
+                    return Err(convert_error(error, core, self.timeout));
                 }
-                Some(result) => return result.map_err(convert_error),
+                Some(result) => {
+                    return result.map_err(|error| convert_error(error, core, self.timeout));
+                }
             }
         }
     }
@@ -240,30 +254,25 @@ impl Publisher {
         }
     }
 
-    /// Returns `required_core`, or else the core with the fewest running submissions, and the others.
-    fn acquire_core(&self, required_core: Option<CoreIndex>) -> (CoreIndex, Vec<CoreIndex>) {
-        let mut loads = self.core_loads.lock();
-        let index = (0..loads.len())
-            .min_by_key(|&index| (Some(loads[index].0) != required_core, loads[index].1));
-        let (core, load) = loads.remove(index.expect("there is at least one core"));
-        let other_cores = loads.iter().map(|&(core, _)| core).collect();
-        loads.push((core, load + 1));
-        (core, other_cores)
+    /// Returns the cores on which the current epoch's record does not authorize the key.
+    async fn fetch_unauthorized_cores(&self) -> Result<BTreeSet<CoreIndex>, Error> {
+        let index = self.client.parameters().get_epoch_index(self.client.get_current_slot());
+        Ok(self.cores.list_unauthorized(self.client.fetch_epoch(index).await?.roster()))
     }
 
-    fn release_core(&self, core: CoreIndex) {
-        let mut loads = self.core_loads.lock();
-        loads.iter_mut().filter(|(other, _)| *other == core).for_each(|(_, load)| *load -= 1);
-    }
-
-    /// Connects to the guarantors of every core once per rotation.
+    /// Connects to the guarantors of every core once per rotation, and logs unauthorized cores.
     pub async fn keep_connections_warm(&self) -> Infallible {
-        let Self { client, .. } = self;
-        let cores: Vec<_> = self.core_loads.lock().iter().map(|&(core, _)| core).collect();
+        let (Self { client, .. }, mut logged_cores) = (self, BTreeSet::new());
         loop {
             let rotation = client.parameters().get_rotation(client.get_current_slot());
             // The next put reports whatever fails here.
-            join_all(cores.iter().map(|&core| client.warm_up(core))).await;
+            join_all(self.cores.list_all().into_iter().map(|core| client.warm_up(core))).await;
+            if let Ok(cores) = self.fetch_unauthorized_cores().await {
+                for core in cores.difference(&logged_cores) {
+                    tracing::warn!(core, "the schedule does not authorize --key on this --core");
+                }
+                logged_cores = cores;
+            }
             client.wait_for_slot(rotation.end).await;
         }
     }
@@ -301,7 +310,12 @@ fn record_package(last_package: &mut Option<SentPackage>, event: &SubmitEvent<'_
 }
 
 /// A batcher takes 503 for an outage, so a conflict with the schedule gets another status.
-fn convert_error(error: SubmitError) -> Failure {
+fn convert_error(mut error: SubmitError, core: CoreIndex, put_timeout: Duration) -> Failure {
+    // A body is one sentence, and a package that was anchored again had only the rest of the timeout.
+    if let SubmitError::Timeout { timeout, last_events, .. } = &mut error {
+        tracing::debug!(?last_events, "a submission timed out");
+        (*timeout, *last_events) = (put_timeout, Vec::new());
+    }
     match (&error, error.get_refusal().map(|refusal| refusal.reason)) {
         (_, Some(Reason::Oversize)) => Failure::new(
             StatusCode::PAYLOAD_TOO_LARGE,
@@ -309,7 +323,9 @@ fn convert_error(error: SubmitError) -> Failure {
         ),
         (SubmitError::Rejected(_), _) | (_, Some(Reason::Unauthorized)) => Failure::new(
             StatusCode::INTERNAL_SERVER_ERROR,
-            format_args!("{error}; check --key and --core against the network's rollups"),
+            format_args!(
+                "on core {core}, {error}; check --key and --core against the network's rollups"
+            ),
         ),
         _ => Failure::from_outage(error),
     }
@@ -317,7 +333,102 @@ fn convert_error(error: SubmitError) -> Failure {
 
 #[cfg(test)]
 mod tests {
+    use coreguard_network::{get_transfer_time, simulation::Link};
+    use coreguard_simulation::{Cluster, ClusterConfig, get_builder_key, simulate};
+    use tokio::sync::Semaphore;
+
     use super::*;
+
+    const TIMEOUT: Duration = Duration::from_secs(90);
+
+    /// Returns a publisher on cores 0 and 1, whose link has `mbit` although its `link_mbit` is 500.
+    fn create_publisher(cluster: &mut Cluster, mbit: u32) -> Arc<Publisher> {
+        let client = cluster.create_client();
+        let link = Link { mbit: mbit.into(), queue: Duration::from_millis(100), ..cluster.link };
+        cluster.network.set_link(*cluster.list_clients().end(), link);
+        let readiness = Arc::new(Readiness::new(client.clone()));
+        Arc::new(Publisher::new(client, get_builder_key(), [0, 1], TIMEOUT, readiness))
+    }
+
+    async fn put_input(publisher: &Arc<Publisher>, input: Bytes) -> Result<Commitment, Failure> {
+        let permit = Arc::new(Semaphore::new(1)).try_acquire_owned().unwrap();
+        publisher.clone().publish_input(input, permit).await
+    }
+
+    #[test]
+    fn concurrent_puts_use_most_of_a_slow_uplink() {
+        const INPUT_LEN: usize = 2_400_000;
+        const LINK_MBIT: u32 = 2;
+        simulate(ClusterConfig::new(1, 6), async |cluster| {
+            cluster.wait_for_rotation().await;
+            let (publisher, success_count) = (create_publisher(cluster, LINK_MBIT), Mutex::new(0));
+            let run_client = async |client_index: u8| {
+                for put_index in 0.. {
+                    let input = Bytes::from([client_index, put_index].repeat(INPUT_LEN / 2));
+                    loop {
+                        let start_time = Instant::now();
+                        let Err(failure) = put_input(&publisher, input.clone()).await else {
+                            break;
+                        };
+                        assert!(start_time.elapsed() < TIMEOUT + Duration::from_secs(1));
+                        assert!(failure.message.contains("uplink"), "{}", failure.message);
+                    }
+                    *success_count.lock() += 1;
+                }
+            };
+            let duration = 30 * get_transfer_time(INPUT_LEN, LINK_MBIT);
+            _ = timeout(duration, join_all((0..32).map(run_client))).await;
+            let success_count = success_count.into_inner();
+            assert!(success_count >= 20, "{success_count} puts succeeded in the time of 30");
+        });
+    }
+
+    #[test]
+    fn small_puts_do_not_wait_for_each_other_on_a_distant_link() {
+        simulate(ClusterConfig::new(1, 6), async |cluster| {
+            cluster.wait_for_rotation().await;
+            cluster.link.delay = Duration::from_millis(100);
+            let publisher = create_publisher(cluster, 500);
+            let measure_put = async |byte: u8| {
+                let start_time = Instant::now();
+                assert!(put_input(&publisher, vec![byte; 10_000].into()).await.is_ok());
+                start_time.elapsed()
+            };
+            let single_duration = measure_put(0).await;
+            let durations = join_all((1..=6).map(measure_put)).await;
+            assert!(durations.iter().all(|each| *each < single_duration * 3 / 2), "{durations:?}");
+        });
+    }
+
+    #[test]
+    fn puts_avoid_a_core_that_is_revoked() {
+        simulate(ClusterConfig { epoch_count: 2, ..ClusterConfig::new(1, 6) }, async |cluster| {
+            let publisher = create_publisher(cluster, 500);
+            let first_slot = cluster.parameters().get_epoch_start(cluster.schedule.end_epoch());
+            cluster.append_record(4, |roster| roster.authorizers[1].clear());
+            cluster.publish_schedule().await;
+            cluster.wait_for_slot(first_slot).await;
+            let puts = (0..8).map(|byte| put_input(&publisher, vec![byte].into()));
+            for result in join_all(puts).await {
+                result.map_err(|failure| failure.message).unwrap();
+            }
+        });
+    }
+
+    #[test]
+    fn timeout_is_one_line_with_the_whole_duration() {
+        let error = SubmitError::Timeout {
+            timeout: Duration::from_millis(1_506),
+            cause: Cause::NoAnswer,
+            guarantee: None,
+            last_events: vec![(0, EventKind::Started)],
+        };
+        let message = convert_error(error, 0, TIMEOUT).message;
+        assert!(
+            message.starts_with("no receipt within 90s") && !message.contains('\n'),
+            "{message}"
+        );
+    }
 
     #[test]
     fn package_of_a_clock_that_was_ahead_is_not_resumed() {
@@ -367,7 +478,8 @@ mod tests {
             [(Reason::Oversize, 413), (Reason::Unauthorized, 500), (Reason::NoQuorum, 503)]
         {
             let cause = Cause::Refused(reason.into());
-            let failure = convert_error(SubmitError::Unknown { cause, guarantee: None });
+            let failure =
+                convert_error(SubmitError::Unknown { cause, guarantee: None }, 0, Duration::ZERO);
             assert_eq!(failure.status, expected);
         }
     }

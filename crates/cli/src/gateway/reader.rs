@@ -5,6 +5,7 @@ use coreguard_client::{Client, Error, compute_file_root};
 use coreguard_protocol::messages::GuaranteeKey;
 use coreguard_recovery::Error::{Expired, SegmentIndexOutOfRange};
 use coreguard_runtime::{Pool, run_blocking};
+use futures::FutureExt;
 
 use super::commitment::Commitment;
 
@@ -13,8 +14,8 @@ use super::commitment::Commitment;
 pub async fn fetch_input(client: &Client, commitment: Commitment) -> Result<Option<Bytes>, Error> {
     let key = GuaranteeKey::SegmentsRoot(commitment.segments_root);
     let (input, certification) = tokio::join!(
-        fetch_guaranteed_input(client, key, commitment),
-        client.find_certified_guarantee(key)
+        fetch_guaranteed_input(client, key, commitment).boxed(),
+        client.find_certified_guarantee(key).boxed()
     );
     input?.map(|input| certification.map(|_| input)).transpose()
 }
