@@ -1,5 +1,7 @@
 //! Which packets get a stateless reset.
 
+#![allow(clippy::unwrap_used, reason = "a panic fails the test")]
+
 use std::{sync::Arc, time::Duration};
 
 use coreguard_network::{Endpoint, EndpointConfig, Error, Role};
