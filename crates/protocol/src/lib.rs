@@ -54,7 +54,7 @@ pub use jam_types::{
 pub use network::{Network, NetworkError, NetworkId, NetworkSpec};
 pub use package::{MAX_PACKAGE_LEN, Package, PackageError};
 pub use parameters::{MAX_CLOCK_SKEW, Parameters};
-pub use quota::{CORE_BUILDER_CAPACITY, Quota, get_group_quota};
+pub use quota::{BLOCK_MS_RANGE, CORE_BUILDER_CAPACITY, DEFAULT_BLOCK_MS, Quota, get_group_quota};
 pub use receipt::{Receipt, ReceiptError, VerifiedReceipt};
 pub use record::{RecordList, Roster, RosterError, ScheduleRecord, SignedRecord, Validator};
 pub use refusal::{Reason, Refusal};

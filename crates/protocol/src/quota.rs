@@ -1,9 +1,14 @@
 //! The limits of a core, and a rollup's optional limit on each of its cores.
 //!
 //! A quota is one more entry in its core's `Roster::authorizers`, so records keep their format. The
-//! entry starts with a tag and part of the authorizer's hash, and no authorizer hashes to it.
+//! entry starts with a tag and part of the authorizer's hash, and no authorizer hashes to it. A value
+//! of the whole network is such an entry of core 0, with its name in place of the hash.
 
-use std::{num::NonZeroU32, ops::Range};
+use std::{
+    num::NonZeroU32,
+    ops::{Range, RangeInclusive},
+    time::Duration,
+};
 
 use serde::{Deserialize, Serialize};
 
@@ -18,6 +23,12 @@ pub const CORE_BUILDER_CAPACITY: usize = 4;
 const TAG: &[u8; 8] = b"quota/01";
 /// The tag and 16 bytes of the authorizer's hash. Two little-endian `u32` follow, 0 for no limit.
 const KEY_LEN: usize = 24;
+
+/// The values that `block_ms`, the time between two blocks of the ledger, may have.
+pub const BLOCK_MS_RANGE: RangeInclusive<u32> = 100..=60_000;
+/// The value of `block_ms` in a roster that has none.
+pub const DEFAULT_BLOCK_MS: u32 = 1_000;
+const BLOCK_MS_KEY: &[u8; KEY_LEN] = b"quota/01network/block_ms";
 
 /// Returns the most reports of one group in `rotation` that an assurer stores.
 pub fn get_group_quota(rotation: &Range<Slot>) -> usize {
@@ -68,6 +79,24 @@ impl Roster {
         let limits = entry.0[KEY_LEN..].as_chunks().0;
         let get_limit = |index: usize| NonZeroU32::new(u32::from_le_bytes(limits[index]));
         Quota { packages_per_slot: get_limit(0), bytes_per_slot: get_limit(1) }
+    }
+
+    /// Returns the time between two blocks of the ledger.
+    pub fn get_block_interval(&self) -> Duration {
+        let entry = self.iterate_entries(0).find(|entry| entry.0.starts_with(BLOCK_MS_KEY));
+        let block_ms = entry.map_or(DEFAULT_BLOCK_MS, |entry| {
+            u32::from_le_bytes(entry.0[KEY_LEN..].as_chunks().0[0])
+        });
+        Duration::from_millis(block_ms.clamp(*BLOCK_MS_RANGE.start(), *BLOCK_MS_RANGE.end()).into())
+    }
+
+    /// Sets `block_ms`, which must be in [`BLOCK_MS_RANGE`]. The default needs no entry.
+    pub fn set_block_ms(&mut self, block_ms: u32) {
+        let Some(entries) = self.authorizers.first_mut() else { return };
+        entries.retain(|entry| !entry.0.starts_with(BLOCK_MS_KEY));
+        let entry = [&BLOCK_MS_KEY[..], &u64::from(block_ms).to_le_bytes()].concat();
+        let entry: [u8; 32] = entry.try_into().expect("the key and the value have 32 bytes");
+        entries.extend((block_ms != DEFAULT_BLOCK_MS).then_some(AuthorizerHash::from(entry)));
     }
 
     fn iterate_entries(&self, core: CoreIndex) -> impl Iterator<Item = AuthorizerHash> {

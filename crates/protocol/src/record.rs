@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 use serde_with::{DisplayFromStr, serde_as};
 
 use crate::{
-    AuthorizerHash, CodeHash, EpochIndex, Hash, NetworkId, Parameters, PeerDetails, PeerId, Public,
-    Seed, Signature, SignedMessage, SigningKey,
+    AuthorizerHash, CodeHash, EpochIndex, Hash, Network, NetworkId, Parameters, PeerDetails,
+    PeerId, Public, ScheduleError, Seed, Signature, SignedMessage, SigningKey,
     codec::{Decode, Encode, decode_bounded_list},
     hex::{Hex, to_hex},
 };
@@ -170,6 +170,25 @@ pub struct SignedRecord {
 }
 
 impl SignedRecord {
+    /// Checks that `authority` has signed the record, and that its roster may follow `previous`.
+    pub fn verify(
+        &self,
+        network: &Network,
+        authority: Public,
+        previous: Option<&Roster>,
+    ) -> Result<(), ScheduleError> {
+        let ScheduleRecord { first_epoch, ref roster, .. } = self.record;
+        if !self.is_signed_by(&network.id(), authority) {
+            return Err(ScheduleError::Signature(first_epoch));
+        }
+        if self.record.epochs().is_empty() {
+            return Err(ScheduleError::Empty(first_epoch));
+        }
+        (roster.validate(network.parameters()))
+            .and_then(|()| previous.map_or(Ok(()), |previous| roster.validate_succession(previous)))
+            .map_err(|error| ScheduleError::Roster(first_epoch, error))
+    }
+
     pub(crate) fn is_signed_by(&self, network_id: &NetworkId, signer: Public) -> bool {
         let message = self.record.get_message(network_id);
         SignedMessage { signer, message, signature: self.signature }.is_valid()

@@ -243,19 +243,9 @@ impl Schedule {
     }
 
     fn verify_record(&self, signed: &SignedRecord, authority: Public) -> Result<(), ScheduleError> {
-        let ScheduleRecord { first_epoch, ref roster, .. } = signed.record;
-        if !signed.is_signed_by(&self.network.id(), authority) {
-            return Err(ScheduleError::Signature(first_epoch));
-        }
-        if signed.record.epochs().is_empty() {
-            return Err(ScheduleError::Empty(first_epoch));
-        }
-        let to_error = |error| ScheduleError::Roster(first_epoch, error);
-        roster.validate(self.parameters()).map_err(to_error)?;
-        match first_epoch.checked_sub(1).and_then(|epoch| self.find_record(epoch)) {
-            Some(previous) => roster.validate_succession(&previous.roster).map_err(to_error),
-            None => Ok(()),
-        }
+        let previous_epoch = signed.record.first_epoch.checked_sub(1);
+        let previous = previous_epoch.and_then(|epoch| self.find_record(epoch));
+        signed.verify(&self.network, authority, previous.as_ref().map(|record| &*record.roster))
     }
 }
 

@@ -1,0 +1,107 @@
+//! Combines the signatures that a leader receives for one message.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use blstrs::{G1Affine, G1Projective, G2Affine, G2Projective};
+use coreguard_protocol::{Signature, SignedMessage, ValIndex, verify_signatures};
+use group::{Curve, Group};
+
+use crate::{Ballot, Certificate, Signatures, State, VoterSignature, Voters, bls, keys::Payload};
+
+/// A voter's index, BLS key and signature.
+type BlsVote = (ValIndex, G1Affine, G2Affine);
+
+/// Verifies signatures only in batches, and takes one from each voter.
+#[derive(Default)]
+pub(crate) struct SignatureCollector {
+    senders: BTreeSet<ValIndex>,
+    unverified: Vec<(ValIndex, VoterSignature)>,
+    bls_votes: Vec<BlsVote>,
+    individual: BTreeMap<ValIndex, Signature>,
+}
+
+impl SignatureCollector {
+    pub fn add_signature(&mut self, index: ValIndex, signature: VoterSignature) {
+        if self.senders.insert(index) {
+            self.unverified.push((index, signature));
+        }
+    }
+
+    /// Returns the certificate of `ballot`, once a quorum of the voters after `state` has signed it.
+    pub fn certify(&mut self, state: &State, ballot: Ballot) -> Option<Certificate> {
+        let signatures =
+            self.combine(state.voters(), &ballot.to_payload(), state.parameters().quorum())?;
+        Some(Certificate { ballot, signatures })
+    }
+
+    /// Returns all valid signatures, if there are at least `min_count`.
+    pub fn combine(
+        &mut self,
+        voters: &Voters,
+        payload: &Payload,
+        min_count: usize,
+    ) -> Option<Signatures> {
+        if self.count_verified() + self.unverified.len() < min_count {
+            return None;
+        }
+        self.verify_batch(voters, payload);
+        (self.count_verified() >= min_count).then(|| {
+            let mut bitmap = vec![0; voters.get_count().div_ceil(8)];
+            for (index, ..) in &self.bls_votes {
+                bitmap[usize::from(index / 8)] |= 1 << (index % 8);
+            }
+            Signatures {
+                aggregate: (!self.bls_votes.is_empty())
+                    .then(|| (bitmap, sum_signatures(&self.bls_votes).to_compressed())),
+                individual: self.individual.clone().into_iter().collect(),
+            }
+        })
+    }
+
+    fn count_verified(&self) -> usize {
+        self.bls_votes.len() + self.individual.len()
+    }
+
+    fn verify_batch(&mut self, voters: &Voters, payload: &Payload) {
+        let (mut bls_votes, mut indices, mut claims) = (Vec::new(), Vec::new(), Vec::new());
+        for (index, signature) in self.unverified.drain(..) {
+            match signature {
+                VoterSignature::Bls(vote) => {
+                    let points = voters.get_key(index).zip(bls::decode_vote(&vote));
+                    bls_votes.extend(points.map(|(key, vote)| (index, key, vote)));
+                }
+                VoterSignature::Ed25519(signature) => {
+                    let (signer, message) = (voters.get_validator(index), payload.bytes.clone());
+                    indices.push(index);
+                    claims.push(SignedMessage { signer, message, signature });
+                }
+            }
+        }
+        let validity = verify_signatures(&claims);
+        let valid = indices.into_iter().zip(claims).zip(validity).filter(|(_, is_valid)| *is_valid);
+        self.individual.extend(valid.map(|((index, claim), _)| (index, claim.signature)));
+        self.add_valid_votes(payload, &bls_votes, false);
+    }
+
+    /// Adds the parts of `votes` whose sum is valid, and returns whether that was all of them. It
+    /// bisects, so one invalid vote among 1,023 costs at most 20 more checks.
+    fn add_valid_votes(&mut self, payload: &Payload, votes: &[BlsVote], is_invalid: bool) -> bool {
+        let sum_keys = || votes.iter().fold(G1Projective::identity(), |sum, vote| sum + vote.1);
+        if votes.is_empty()
+            || !is_invalid && payload.get_hashed().is_signed(sum_keys(), sum_signatures(votes))
+        {
+            self.bls_votes.extend(votes);
+            return true;
+        }
+        if votes.len() > 1 {
+            let (left, right) = votes.split_at(votes.len() / 2);
+            let is_left_valid = self.add_valid_votes(payload, left, false);
+            self.add_valid_votes(payload, right, is_left_valid);
+        }
+        false
+    }
+}
+
+fn sum_signatures(votes: &[BlsVote]) -> G2Affine {
+    votes.iter().fold(G2Projective::identity(), |sum, vote| sum + vote.2).to_affine()
+}

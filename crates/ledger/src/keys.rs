@@ -1,0 +1,118 @@
+//! A voter's secret keys, and the announcement of its BLS key.
+
+use std::sync::OnceLock;
+
+use blstrs::G1Affine;
+use coreguard_protocol::{
+    NetworkId, Public, Seed, Signature, SignedMessage, SigningKey,
+    codec::{Decode, Encode},
+};
+
+use crate::bls::{self, EncodedKey, EncodedVote, HashedMessage, KeyProof};
+
+/// A validator's own claim to a BLS key. It needs no authority, because a false one harms only
+/// its signer.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct KeyAnnouncement {
+    /// The validator's Ed25519 key.
+    pub validator: Public,
+    key: EncodedKey,
+    proof: KeyProof,
+    signature: Signature,
+}
+
+fn get_key_context(network_id: &NetworkId, validator: Public) -> Vec<u8> {
+    (b"coreguard_ledger_key", network_id, validator).encode()
+}
+
+impl KeyAnnouncement {
+    pub(crate) fn verify(self, network_id: &NetworkId) -> Option<VoterKey> {
+        let Self { validator: signer, key, proof, signature } = self;
+        let context = get_key_context(network_id, signer);
+        let message = [&context[..], &key].concat();
+        SignedMessage { signer, message, signature }.is_valid().then_some(())?;
+        Some(VoterKey { point: bls::verify_key(&key, &proof, &context)?, announcement: self })
+    }
+
+    /// As [`Self::verify`], for an announcement from this validator's own disk.
+    pub(crate) fn trust(self) -> Option<VoterKey> {
+        Some(VoterKey { point: bls::decode_trusted_key(&self.key)?, announcement: self })
+    }
+}
+
+/// A verified [`KeyAnnouncement`].
+#[derive(Clone, Debug)]
+pub(crate) struct VoterKey {
+    pub announcement: KeyAnnouncement,
+    pub point: G1Affine,
+}
+
+impl VoterKey {
+    pub fn get_encoded_key(&self) -> EncodedKey {
+        self.announcement.key
+    }
+}
+
+/// The bytes that voters sign.
+pub(crate) struct Payload {
+    pub bytes: Vec<u8>,
+    hashed: OnceLock<HashedMessage>,
+}
+
+impl Payload {
+    /// `value` must start with a context string that is unique to its purpose.
+    pub fn new(value: &impl Encode) -> Self {
+        Self { bytes: value.encode(), hashed: OnceLock::new() }
+    }
+
+    pub fn get_hashed(&self) -> &HashedMessage {
+        self.hashed.get_or_init(|| HashedMessage::new(&self.bytes))
+    }
+}
+
+/// One voter's signature of a vote or a statement.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub enum VoterSignature {
+    /// That of a voter whose BLS key the ledger lists.
+    Bls(Box<EncodedVote>),
+    /// That of any other voter. The first block has only these.
+    Ed25519(Signature),
+}
+
+/// The keys with which a validator signs in the ledger.
+#[derive(Clone)]
+pub struct VoterSecret {
+    ed25519: SigningKey,
+    bls: bls::SecretKey,
+}
+
+impl VoterSecret {
+    /// Derives the keys of the validator that has `seed`.
+    pub fn new(seed: &Seed) -> Self {
+        Self { ed25519: seed.derive_signing_key(), bls: bls::SecretKey::derive(seed) }
+    }
+
+    /// Returns the validator's Ed25519 key.
+    pub fn public(&self) -> Public {
+        self.ed25519.public()
+    }
+
+    /// Announces the BLS key to the network `network_id`. The result is always the same.
+    pub fn announce_key(&self, network_id: &NetworkId) -> KeyAnnouncement {
+        let context = get_key_context(network_id, self.public());
+        let (key, proof) = self.bls.prove_key(&context);
+        let signature = self.ed25519.sign(&[&context[..], &key].concat());
+        KeyAnnouncement { validator: self.public(), key, proof, signature }
+    }
+
+    pub(crate) fn sign_ed25519(&self, payload: &Payload) -> Signature {
+        self.ed25519.sign(&payload.bytes)
+    }
+
+    pub(crate) fn sign(&self, payload: &Payload, has_listed_key: bool) -> VoterSignature {
+        match has_listed_key {
+            true => VoterSignature::Bls(Box::new(self.bls.sign(payload.get_hashed()))),
+            false => VoterSignature::Ed25519(self.sign_ed25519(payload)),
+        }
+    }
+}

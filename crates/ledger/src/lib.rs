@@ -1,0 +1,48 @@
+//! The ledger: one chain of final blocks that decides availability, expiry, retention and the
+//! schedule. This crate does no I/O. `docs/ledger.md` explains the design.
+//!
+//! | Type | Job |
+//! |---|---|
+//! | [`State`] | The rules by which a [`Block`] registers, certifies and drops entries, and closes slots |
+//! | [`Holdings`] | The rules by which one validator assures shards and makes its [`Statement`] |
+//! | [`Replica`] | The rounds in which validators agree on each block |
+//! | [`Snapshot`] | A whole state, and its verification |
+
+mod block;
+mod bls;
+mod collector;
+mod compact;
+mod entry;
+mod event;
+mod holdings;
+mod keys;
+mod listing;
+mod message;
+mod rounds;
+mod state;
+mod statement;
+mod tree;
+mod vote;
+mod voters;
+
+pub use block::{
+    Block, BlockError, Body, CertifiedBlock, Header, MAX_AGGREGATED_STATEMENTS, MAX_BLOCK_RECORDS,
+    MAX_LISTED_ENTRIES, MAX_STATEMENTS_LEN, Origin, Position,
+};
+pub use compact::CompactBlock;
+pub use entry::{Entry, Status};
+pub use event::{Event, EventKind};
+pub use holdings::{Holdings, Permission, StatementDraft};
+pub use keys::{KeyAnnouncement, VoterSecret, VoterSignature};
+pub use message::{Contribution, Envelope, Message, Proposal, SignedStatement};
+pub use rounds::{Effects, FinalBlock, Host, Recipient, Record, Replica, View};
+pub use state::{Draft, Snapshot, State, Transition};
+pub use statement::{Claim, Runs, Statement, StatementGroup};
+pub use tree::CoreSummary;
+pub use vote::{Ballot, Certificate, Subject};
+pub use voters::{Signatures, Voters};
+
+/// The number of blocks up to and including one.
+pub type Height = u64;
+/// The number of earlier attempts to agree on a block at one height.
+pub type Round = u32;

@@ -1,0 +1,100 @@
+//! Which entries a correct leader lists.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use coreguard_protocol::Slot;
+use itertools::Itertools;
+
+use crate::{Draft, Entry, Holdings, MAX_LISTED_ENTRIES, Status};
+
+/// The most entries that the leader lists for other voters. Most voters must fetch each one whole.
+const MAX_FORWARDED_COUNT: usize = 128;
+/// New reports leave a quarter of the list to the others.
+const MAX_RECENT_COUNT: usize = MAX_LISTED_ENTRIES * 3 / 4;
+
+struct List<'a> {
+    draft: &'a Draft<'a>,
+    entries: Vec<Entry>,
+    members: BTreeSet<Entry>,
+    /// The new and the pending entries of each core.
+    counts: Vec<[usize; 2]>,
+}
+
+impl List<'_> {
+    /// Adds the valid ones of `candidates`, but at most `max_count`.
+    fn extend(&mut self, max_count: usize, candidates: impl IntoIterator<Item = Entry>) {
+        let max_len = MAX_LISTED_ENTRIES.min(self.entries.len() + max_count);
+        let (slot, core_limit) = (self.draft.get_slot(), self.draft.parent().get_core_list_limit());
+        for entry in candidates {
+            if self.entries.len() >= max_len {
+                return;
+            }
+            let is_pending = match self.draft.get_status(&entry) {
+                Status::Unregistered if entry.anchor_slot <= slot => false,
+                Status::Pending => true,
+                _ => continue,
+            };
+            let count = &mut self.counts[usize::from(entry.core)][usize::from(is_pending)];
+            if *count < core_limit && self.members.insert(entry) {
+                *count += 1;
+                self.entries.push(entry);
+            }
+        }
+    }
+}
+
+/// Takes the first entry of each queue, then the second, and so on.
+pub(crate) fn interleave(queues: &[Vec<Entry>]) -> impl Iterator<Item = Entry> {
+    let max_len = queues.iter().map(Vec::len).max().unwrap_or(0);
+    (0..max_len)
+        .flat_map(move |index| queues.iter().filter_map(move |queue| queue.get(index).copied()))
+}
+
+/// Returns the leader's unregistered entries that were stored up to `max_stored_time`. Younger ones
+/// may not have reached all voters, whose statements would then differ.
+pub(crate) fn list_candidates(
+    draft: &Draft,
+    holdings: &Holdings,
+    max_stored_time: Duration,
+) -> Vec<Entry> {
+    let is_candidate = |(entry, time): &(&Entry, &Duration)| {
+        **time <= max_stored_time && draft.get_status(entry) == Status::Unregistered
+    };
+    let candidates = holdings.iterate_entries(..).filter(is_candidate);
+    candidates.sorted_by_key(|&(_, time)| time).map(|(entry, _)| *entry).collect()
+}
+
+/// Returns the list of `draft`. The cores share it equally, and new reports precede a backlog, so
+/// neither a flood nor an upgrade delays their certification. `forwarded` has a queue for each voter.
+pub(crate) fn select_entries(
+    draft: &Draft,
+    candidates: Vec<Entry>,
+    forwarded: &[Vec<Entry>],
+) -> Vec<Entry> {
+    let parent = draft.parent();
+    let (core_count, core_limit) = (parent.parameters().core_count(), parent.get_core_list_limit());
+    let settled_end: Slot = parent.parameters().get_settled_anchor_end(draft.get_slot());
+    let (mut recent, mut backlog) = (vec![Vec::new(); core_count.into()], Vec::new());
+    for entry in candidates {
+        match entry.anchor_slot < settled_end {
+            true => backlog.push(entry),
+            false => recent[usize::from(entry.core)].push(entry),
+        }
+    }
+    // Slots close in order, and each core's certified entries stay in the state until then.
+    backlog.sort_by_key(|entry| entry.anchor_slot);
+    let list_due = |core| draft.iterate_due_entries(core).take(core_limit).copied().collect();
+    let due = Vec::from_iter((0..core_count).map(list_due));
+
+    let counts = vec![[0; 2]; core_count.into()];
+    let mut list = List { draft, entries: Vec::new(), members: BTreeSet::new(), counts };
+    list.extend(MAX_RECENT_COUNT, interleave(&recent));
+    let is_new = |entry: &Entry| draft.get_status(entry) == Status::Unregistered;
+    list.extend(MAX_FORWARDED_COUNT, interleave(forwarded).filter(is_new));
+    list.extend((MAX_LISTED_ENTRIES - list.entries.len()) / 2, interleave(&due));
+    list.extend(
+        MAX_LISTED_ENTRIES,
+        backlog.into_iter().chain(interleave(&due)).chain(interleave(&recent)),
+    );
+    list.entries
+}

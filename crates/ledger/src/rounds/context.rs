@@ -1,0 +1,95 @@
+//! What the voter and the leader of one height share during a call.
+
+use std::time::Duration;
+
+use coreguard_protocol::{Public, ValIndex};
+use rand_chacha::ChaCha8Rng;
+
+use super::{Effects, Host, Recipient, Record, View};
+use crate::{Ballot, Envelope, KeyAnnouncement, Message, Round, State, Subject, VoterSecret};
+
+pub struct Identity {
+    pub secret: VoterSecret,
+    pub announcement: Option<KeyAnnouncement>,
+}
+
+/// What outlasts a height.
+pub struct Outbox {
+    pub effects: Effects,
+    /// The messages of this validator to itself.
+    pub own_messages: Vec<Envelope>,
+    pub rng: ChaCha8Rng,
+    /// The raw time and the network's time when the last height began.
+    pub clock_sample: Option<(Duration, Duration)>,
+}
+
+impl Outbox {
+    pub fn new(rng: ChaCha8Rng) -> Self {
+        Self { effects: Effects::default(), own_messages: Vec::new(), rng, clock_sample: None }
+    }
+}
+
+pub struct Context<'a> {
+    pub state: &'a State,
+    pub view: &'a View,
+    pub identity: &'a Identity,
+    pub host: &'a dyn Host,
+    pub outbox: &'a mut Outbox,
+    /// The monotonic time.
+    pub now: Duration,
+    /// This validator's index among the voters.
+    pub own_index: Option<ValIndex>,
+}
+
+impl<'a> Context<'a> {
+    pub fn new(
+        state: &'a State,
+        view: &'a View,
+        identity: &'a Identity,
+        host: &'a dyn Host,
+        outbox: &'a mut Outbox,
+    ) -> Self {
+        let own_index = state.voters().find_index(&identity.secret.public());
+        Self { state, view, identity, host, outbox, now: host.get_monotonic_time(), own_index }
+    }
+
+    /// Returns whether this validator is a voter whose head a quorum has confirmed since its start.
+    pub fn may_sign(&self) -> bool {
+        self.own_index.is_some() && self.view.holdings.lock().is_head_confirmed()
+    }
+
+    pub fn has_listed_key(&self) -> bool {
+        self.own_index.is_some_and(|index| self.state.voters().get_key(index).is_some())
+    }
+
+    pub fn create_ballot(&self, round: Round, subject: Subject) -> Ballot {
+        Ballot { parent_hash: self.state.hash(), round, subject }
+    }
+
+    pub fn log_record(&mut self, record: Record) {
+        self.outbox.effects.records.push(record);
+    }
+
+    pub fn send_message(&mut self, recipient: Public, message: Message) {
+        let envelope = self.create_envelope(message);
+        match recipient == self.identity.secret.public() {
+            true => self.outbox.own_messages.push(envelope),
+            false => self.outbox.effects.messages.push((Recipient::One(recipient), envelope)),
+        }
+    }
+
+    pub fn send_to_voter(&mut self, index: ValIndex, message: Message) {
+        self.send_message(self.state.voters().get_validator(index), message);
+    }
+
+    /// Sends `message` to all other voters.
+    pub fn broadcast_message(&mut self, message: Message) {
+        let (recipient, envelope) =
+            (Recipient::All(self.state.voters().clone()), self.create_envelope(message));
+        self.outbox.effects.messages.push((recipient, envelope));
+    }
+
+    fn create_envelope(&self, message: Message) -> Envelope {
+        Envelope { position: self.state.header().get_position(), message }
+    }
+}

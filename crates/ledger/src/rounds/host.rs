@@ -1,0 +1,110 @@
+//! What a replica reads from its validator, and what it asks it to do.
+
+use std::{sync::Arc, time::Duration};
+
+use coreguard_protocol::{
+    EpochIndex, Public, RecordList,
+    codec::{Decode, Encode},
+};
+use parking_lot::{Mutex, RwLock};
+
+use crate::{
+    Certificate, CertifiedBlock, Entry, Envelope, Event, Holdings, Origin, Permission, Round,
+    Snapshot, State, Voters,
+};
+
+/// The validator around a [`Replica`](crate::Replica).
+pub trait Host {
+    /// Returns the monotonic clock, from any start.
+    fn get_monotonic_time(&self) -> Duration;
+
+    /// Returns a monotonic clock that NTP does not slew, from any start.
+    fn get_raw_time(&self) -> Duration;
+
+    /// Returns the network's time since the Unix epoch, or `None` while it is not confirmed.
+    fn get_network_time(&self) -> Option<Duration>;
+
+    /// Returns what this validator would put in the first block, once it knows that.
+    fn get_origin(&self) -> Option<Origin>;
+
+    /// Returns up to `max_count` schedule records, from the one that covers `first_epoch`.
+    fn get_records(&self, first_epoch: EpochIndex, max_count: usize) -> RecordList;
+
+    /// Returns whether the store has the shard of a report that matches all fields of `entry`, or
+    /// `None` if it cannot tell.
+    fn find_shard(&self, entry: &Entry) -> Option<bool>;
+
+    /// Returns whether `validator` is known to be down. A wrong answer costs only time.
+    fn is_unreachable(&self, validator: &Public) -> bool;
+}
+
+/// The head and the holdings, which a replica shares with the rest of its validator.
+///
+/// `holdings` is locked first. Only the replica writes `state`, and never while it has `holdings`.
+#[derive(Debug, Default)]
+pub struct View {
+    /// `None` until the origin or a snapshot is known.
+    pub state: RwLock<Option<State>>,
+    /// The validator adds the shards that it stores.
+    pub holdings: Mutex<Holdings>,
+}
+
+impl View {
+    /// See [`Holdings::request_assurance`].
+    pub fn request_assurance(&self, entry: Entry, now: Duration) -> Permission {
+        let mut holdings = self.holdings.lock();
+        let state = self.state.read_recursive();
+        (state.as_ref())
+            .map_or(Permission::Unknown, |state| holdings.request_assurance(state, entry, now))
+    }
+}
+
+/// One item of a validator's log, which starts with an origin or a snapshot.
+#[derive(Clone, Debug, Encode, Decode)]
+pub enum Record {
+    /// The state before the first block.
+    Origin(Box<Origin>),
+    /// The state at a later height.
+    Snapshot(Box<Snapshot>),
+    /// The validator has entered the round of these round changes.
+    Round(Box<Certificate>),
+    /// It has prevoted in this round.
+    Prevote(Round),
+    /// It has precommitted this block, which has these prevotes.
+    Lock(Arc<CertifiedBlock>),
+    /// This block, with these precommits, is its head.
+    Final(Arc<CertifiedBlock>),
+}
+
+/// Who gets a message.
+#[derive(Clone, Debug)]
+pub enum Recipient {
+    /// The validator with this key.
+    One(Public),
+    /// Each of these voters, apart from the sender.
+    All(Arc<Voters>),
+}
+
+/// A new head.
+#[derive(Clone, Debug)]
+pub struct FinalBlock {
+    /// The block and its precommits.
+    pub block: Arc<CertifiedBlock>,
+    /// Its events, by index.
+    pub events: Vec<Event>,
+}
+
+/// What the validator must do after some calls of its replica.
+#[derive(Debug, Default)]
+pub struct Effects {
+    /// To be appended to the log.
+    pub records: Vec<Record>,
+    /// Whether the log must instead be replaced by [`Replica::create_checkpoint`](crate::Replica::create_checkpoint).
+    pub needs_checkpoint: bool,
+    /// To be sent once the log is durable. Only a `Status` may be sent before that.
+    pub messages: Vec<(Recipient, Envelope)>,
+    /// Validators that claim a later head, whose blocks or snapshot should be fetched.
+    pub sync_peers: Vec<Public>,
+    /// The blocks that have become final, in order. A snapshot leaves a gap.
+    pub blocks: Vec<FinalBlock>,
+}

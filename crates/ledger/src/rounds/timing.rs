@@ -1,0 +1,58 @@
+//! Who leads a round, and how long each step may take. None of this affects safety.
+
+use std::time::Duration;
+
+use coreguard_protocol::ValIndex;
+
+use crate::{Round, State, tree::hash_value};
+
+/// The voters that may lead each round after the first. With a third of the voters faulty, all of
+/// them are in one round of 10^15.
+pub const CANDIDATE_COUNT: u32 = 32;
+/// The time after which a voter sends its round change to the next candidate.
+pub const ATTEMPT_INTERVAL: Duration = Duration::from_secs(1);
+/// How often a condition of the host is checked again.
+pub const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+const BASE_TIMEOUT: Duration = Duration::from_secs(2);
+const TIMEOUT_PER_ROUND: Duration = Duration::from_millis(500);
+/// Rounds after this one take as long as it does.
+const MAX_BACKOFF_ROUND: Round = 120;
+/// Each voter that a quorum needs without a BLS key adds about 450 bytes to what the leader sends to
+/// every voter, and 0.4 ms to what each verifies. At 1,023 voters, the first block has 17 s more.
+const TIMEOUT_PER_MISSING_KEY: Duration = Duration::from_millis(25);
+
+/// Returns the voter that leads round zero if `attempt` is zero, or a candidate for a later round.
+pub fn select_leader(state: &State, round: Round, attempt: u32) -> ValIndex {
+    // Before the first block, validators may have different records with the same voters.
+    let height = state.header().height;
+    let seed = if height == 0 { state.hash() } else { state.get_voter_record().seed };
+    let hash =
+        hash_value(&(b"coreguard_ledger_leader", seed, height, round, attempt % CANDIDATE_COUNT));
+    (u64::from_le_bytes(hash.as_chunks().0[0]) % state.voters().get_count() as u64) as ValIndex
+}
+
+/// Returns how long the leader of `round` may be silent.
+pub fn get_round_timeout(state: &State, round: Round) -> Duration {
+    let missing_count =
+        state.parameters().quorum().saturating_sub(state.voters().count_listed_keys());
+    BASE_TIMEOUT
+        + TIMEOUT_PER_ROUND * round.min(MAX_BACKOFF_ROUND)
+        + TIMEOUT_PER_MISSING_KEY * missing_count as u32
+}
+
+/// Returns how long the leader of `round` waits for the statements and locks of slow voters.
+pub fn get_collection_time(round: Round) -> Duration {
+    TIMEOUT_PER_ROUND / 2 * (1 + round.min(MAX_BACKOFF_ROUND))
+}
+
+/// Returns how long after the head's arrival at `network_time` the next block is due.
+pub fn get_block_delay(state: &State, network_time: Option<Duration>) -> Duration {
+    let (header, interval) = (state.header(), state.get_block_interval());
+    let age = network_time.map(|time| time.saturating_sub(Duration::from_millis(header.time_ms)));
+    if header.height == 0 {
+        Duration::ZERO
+    } else {
+        interval.saturating_sub(age.unwrap_or_default())
+    }
+}

@@ -1,0 +1,115 @@
+//! The entries of open slots, and the pending ones of closed slots.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::RangeBounds,
+};
+
+use coreguard_protocol::{
+    CoreIndex, Hash,
+    codec::{Decode, Encode},
+};
+
+use crate::{Entry, Height};
+
+/// A pending entry waits 1, 2, 4 and so on blocks between listings, up to two to this power. An entry
+/// that only some voters hold makes their statements differ, which costs every voter CPU time.
+pub const MAX_RETRY_COUNT: u8 = 4;
+
+/// What the state keeps of a registered entry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Encode, Decode)]
+pub enum Registration {
+    Pending {
+        /// The first height at which a correct leader lists it again.
+        due_height: Height,
+        /// How often it has been listed again, up to [`MAX_RETRY_COUNT`].
+        retry_count: u8,
+    },
+    Certified,
+    Dropped,
+}
+
+/// The new registration of each entry that a block changes, or `None` if it leaves the state.
+pub type Changes = BTreeMap<Entry, Option<Registration>>;
+
+/// LtHash16 of Lewi, Kim, Maykov and Weis: the lane-wise sum of a long hash of each member. A block
+/// updates it in the time of its changes, whatever the size of the set.
+#[derive(Clone, Debug)]
+pub struct SetHash(Box<[u16; Self::LANE_COUNT]>);
+
+impl SetHash {
+    const LANE_COUNT: usize = 1_024;
+
+    fn update(&mut self, member: &impl Encode, combine: impl Fn(u16, u16) -> u16) {
+        let mut bytes = [0; 2 * Self::LANE_COUNT];
+        blake3::Hasher::new().update(&member.encode()).finalize_xof().fill(&mut bytes);
+        for (lane, &bytes) in self.0.iter_mut().zip(bytes.as_chunks().0) {
+            *lane = combine(*lane, u16::from_le_bytes(bytes));
+        }
+    }
+
+    pub fn compute_digest(&self) -> Hash {
+        blake3::hash(self.0.map(u16::to_le_bytes).as_flattened()).into()
+    }
+}
+
+impl Default for SetHash {
+    fn default() -> Self {
+        Self(Box::new([0; Self::LANE_COUNT]))
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Entries {
+    pub registrations: BTreeMap<Entry, Registration>,
+    /// The pending entries, in the order in which each core's are listed again.
+    queue: BTreeSet<(CoreIndex, u8, Height, Entry)>,
+}
+
+impl Entries {
+    /// Returns the hash of the entries after `changes`, given that `hash` is the present one.
+    pub fn update_hash(&self, mut hash: SetHash, changes: &Changes) -> SetHash {
+        for (entry, new) in changes {
+            if let Some(old) = self.registrations.get(entry) {
+                hash.update(&(entry, old), u16::wrapping_sub);
+            }
+            if let Some(new) = new {
+                hash.update(&(entry, new), u16::wrapping_add);
+            }
+        }
+        hash
+    }
+
+    pub fn apply_changes(&mut self, changes: &Changes) {
+        for (&entry, &new) in changes {
+            let old = match new {
+                Some(new) => self.registrations.insert(entry, new),
+                None => self.registrations.remove(&entry),
+            };
+            if let Some(Registration::Pending { due_height, retry_count }) = old {
+                self.queue.remove(&(entry.core, retry_count, due_height, entry));
+            }
+            if let Some(Registration::Pending { due_height, retry_count }) = new {
+                self.queue.insert((entry.core, retry_count, due_height, entry));
+            }
+        }
+    }
+
+    pub fn iterate_range(&self, range: impl RangeBounds<Entry>) -> impl Iterator<Item = &Entry> {
+        self.registrations.range(range).map(|(entry, _)| entry)
+    }
+
+    /// Iterates over the pending entries of `core` that are due at `height`, by retry count and
+    /// then most overdue first.
+    pub fn iterate_due(&self, core: CoreIndex, height: Height) -> impl Iterator<Item = &Entry> {
+        let get_range = move |count| {
+            (core, count, 0, Entry::default())..(core, count, height + 1, Entry::default())
+        };
+        let due = (0..=MAX_RETRY_COUNT).flat_map(move |count| self.queue.range(get_range(count)));
+        due.map(|(.., entry)| entry)
+    }
+
+    pub fn count_pending(&self) -> usize {
+        self.queue.len()
+    }
+}

@@ -1,0 +1,229 @@
+//! The state after a block, which is a pure function of the blocks up to it.
+
+mod entries;
+mod retention;
+mod schedule;
+mod snapshot;
+mod transition;
+
+use std::{ops::RangeBounds, sync::Arc, time::Duration};
+
+use coreguard_protocol::{
+    CoreIndex, EpochIndex, Hash, Network, Parameters, ScheduleRecord, SignedRecord, Slot,
+};
+
+use self::{
+    entries::{Entries, Registration, SetHash},
+    retention::RetentionMarks,
+    schedule::ScheduleWindow,
+};
+pub use self::{
+    snapshot::Snapshot,
+    transition::{Draft, Transition},
+};
+use crate::{
+    BlockError, CoreSummary, Entry, Header, Origin, Status, Voters,
+    tree::{Frontier, hash_leaf, hash_value},
+    voters::KeyTable,
+};
+
+/// One core's closure and events.
+#[derive(Clone, Debug, Default)]
+struct CoreState {
+    summary: CoreSummary,
+    events: Frontier,
+}
+
+/// The part of the state that is small enough to be copied for each proposal.
+#[derive(Clone, Debug)]
+struct Overview {
+    header: Header,
+    /// The hash of `header`.
+    hash: Hash,
+    /// The entries of that block.
+    listed: Arc<[Entry]>,
+    cores: Vec<Arc<CoreState>>,
+    entries_hash: SetHash,
+    marks: RetentionMarks,
+    schedule: ScheduleWindow,
+    /// The keys of the voters of that block and of the next.
+    keys: Arc<KeyTable>,
+    /// The hash of the announcements of `keys`.
+    keys_hash: Hash,
+    /// The voters of the next block.
+    voters: Arc<Voters>,
+}
+
+impl Overview {
+    fn get_next_voter_epoch(&self, parameters: &Parameters) -> EpochIndex {
+        self.schedule.get_next_voter_epoch(parameters, &self.header)
+    }
+
+    fn set_keys(&mut self, keys: KeyTable) {
+        self.keys_hash = hash_value(&Vec::from_iter(keys.values().map(|key| &key.announcement)));
+        self.keys = keys.into();
+    }
+
+    /// Sets the fields of the header that commit to the state, and then its hash.
+    fn complete_header(&mut self) {
+        let summaries = || self.cores.iter().map(|core| core.summary);
+        let Self { listed, entries_hash, marks, schedule, keys_hash, .. } = &*self;
+        let rest =
+            (entries_hash.compute_digest(), &listed[..], marks, schedule.get_bounds(), keys_hash);
+        self.header = Header {
+            closed_end: summaries().map(|core| core.closed_end).min().unwrap_or_default(),
+            next_voters_hash: self.voters.hash(),
+            schedule_end_epoch: schedule.get_end_epoch(),
+            schedule_hash: schedule.get_hash(),
+            state_root: hash_value(&rest),
+            events_root: Frontier::from_iter(summaries().map(|core| hash_leaf(&core)))
+                .compute_root(),
+            ..self.header
+        };
+        self.hash = self.header.compute_hash();
+    }
+}
+
+/// Everything that is needed to check the next block.
+#[derive(Clone, Debug)]
+pub struct State {
+    network: Arc<Network>,
+    overview: Overview,
+    entries: Entries,
+}
+
+impl State {
+    /// Returns the state at height zero. Its hash depends only on the network and the voters, so
+    /// that validators with slightly different origins vote on the same first block.
+    pub fn from_origin(network: Arc<Network>, origin: &Origin) -> Result<Self, BlockError> {
+        let voters = Arc::new(Voters::new(origin.record.roster.clone(), &KeyTable::new()));
+        let mut overview = Overview {
+            header: Header { network_id: network.id(), ..Header::default() },
+            hash: hash_value(&(b"coreguard_ledger_origin", network.id(), voters.hash())),
+            listed: Arc::default(),
+            cores: vec![Arc::default(); network.parameters().core_count().into()],
+            entries_hash: SetHash::default(),
+            marks: RetentionMarks::new(origin.retention_time_ms),
+            schedule: ScheduleWindow::new(&network, origin)?,
+            keys: Arc::default(),
+            keys_hash: Hash::default(),
+            voters,
+        };
+        overview.set_keys(KeyTable::new());
+        Ok(Self { network, overview, entries: Entries::default() })
+    }
+
+    /// Returns the network.
+    pub fn network(&self) -> &Arc<Network> {
+        &self.network
+    }
+
+    /// Returns the network's fixed parameters.
+    pub fn parameters(&self) -> &Parameters {
+        self.network.parameters()
+    }
+
+    /// Returns the header of the last block, which is called the head.
+    pub fn header(&self) -> &Header {
+        &self.overview.header
+    }
+
+    /// Returns the head's hash.
+    pub fn hash(&self) -> Hash {
+        self.overview.hash
+    }
+
+    /// Returns the entries that the head lists.
+    pub fn get_listed_entries(&self) -> &Arc<[Entry]> {
+        &self.overview.listed
+    }
+
+    /// Returns the voters of the next block.
+    pub fn voters(&self) -> &Arc<Voters> {
+        &self.overview.voters
+    }
+
+    /// Returns the record that names the voters of the next block.
+    pub fn get_voter_record(&self) -> &Arc<ScheduleRecord> {
+        self.overview.schedule.get_record(self.overview.get_next_voter_epoch(self.parameters()))
+    }
+
+    /// Returns the time between two blocks that the voters' record asks for.
+    pub fn get_block_interval(&self) -> Duration {
+        self.get_voter_record().roster.get_block_interval()
+    }
+
+    /// Returns the epoch after the last final record.
+    pub fn get_schedule_end_epoch(&self) -> EpochIndex {
+        self.overview.schedule.get_end_epoch()
+    }
+
+    /// Returns the slot of the head's time.
+    pub fn get_slot(&self) -> Slot {
+        self.parameters().get_slot(Duration::from_millis(self.header().time_ms))
+    }
+
+    /// Returns the first anchor slot that is not settled.
+    pub fn get_settled_end(&self) -> Slot {
+        self.parameters().get_settled_anchor_end(self.get_slot())
+    }
+
+    /// Returns the closure and the events of `core`, which must exist.
+    pub fn get_core_summary(&self, core: CoreIndex) -> CoreSummary {
+        self.overview.cores[usize::from(core)].summary
+    }
+
+    /// Returns the status of `entry`.
+    pub fn get_status(&self, entry: &Entry) -> Status {
+        self.overview.get_status(entry, self.entries.registrations.get(entry).copied())
+    }
+
+    /// Returns the number of entries in the state.
+    pub fn count_entries(&self) -> usize {
+        self.entries.registrations.len()
+    }
+
+    /// Returns the number of pending entries.
+    pub fn count_pending_entries(&self) -> usize {
+        self.entries.count_pending()
+    }
+
+    /// Iterates over the entries of the state that are in `range`.
+    pub fn iterate_entries(&self, range: impl RangeBounds<Entry>) -> impl Iterator<Item = &Entry> {
+        self.entries.iterate_range(range)
+    }
+
+    /// Returns the longest prefix of `records` that the next block can add.
+    pub(crate) fn select_valid_records(
+        &self,
+        records: impl Iterator<Item = SignedRecord>,
+    ) -> Vec<SignedRecord> {
+        let mut schedule = self.overview.schedule.clone();
+        records.take_while(|signed| schedule.append(&self.network, signed).is_ok()).collect()
+    }
+
+    /// Makes the block of `transition` the head.
+    ///
+    /// # Panics
+    /// If `transition` was computed for another head.
+    pub fn commit(&mut self, transition: &Transition) {
+        assert_eq!(transition.overview.header.parent_hash, self.hash());
+        self.entries.apply_changes(&transition.changes);
+        self.overview = transition.overview.clone();
+    }
+}
+
+impl Overview {
+    fn get_status(&self, entry: &Entry, registration: Option<Registration>) -> Status {
+        let core = self.cores.get(usize::from(entry.core));
+        match registration {
+            Some(Registration::Pending { .. }) => Status::Pending,
+            _ if core.is_none_or(|core| entry.anchor_slot < core.summary.closed_end) => {
+                Status::Closed
+            }
+            Some(Registration::Certified) => Status::Certified,
+            Some(Registration::Dropped) => Status::Dropped,
+            None => Status::Unregistered,
+        }
+    }
+}

@@ -1,0 +1,145 @@
+//! What a voter says about the shards that it holds, and the tally of those statements.
+
+use std::{collections::BTreeMap, iter};
+
+use coreguard_protocol::{
+    CoreIndex, Hash, Parameters, Slot,
+    codec::{Decode, Encode},
+};
+use jam_codec::Compact;
+
+use crate::{Signatures, keys::Payload};
+
+/// What a voter says about one entry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode)]
+pub enum Claim {
+    /// It stores its shard.
+    Held,
+    /// The entry's slot is settled, and the voter's index has never assured it.
+    Denied,
+    /// Neither is certain yet.
+    Unknown,
+}
+
+/// A sequence with few changes between neighbours, as its values and their repetition counts.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+pub struct Runs<T>(Vec<(T, Compact<u16>)>);
+
+impl<T: Copy> Runs<T> {
+    /// Iterates over the sequence.
+    pub fn iterate_values(&self) -> impl Iterator<Item = T> {
+        self.0.iter().flat_map(|&(value, count)| iter::repeat_n(value, count.0.into()))
+    }
+
+    fn has_len(&self, len: usize) -> bool {
+        self.0.iter().all(|(_, count)| count.0 > 0)
+            && self.0.iter().map(|(_, count)| usize::from(count.0)).sum::<usize>() == len
+    }
+}
+
+impl<T: PartialEq> FromIterator<T> for Runs<T> {
+    fn from_iter<I: IntoIterator<Item = T>>(values: I) -> Self {
+        let mut runs: Vec<(T, Compact<u16>)> = Vec::new();
+        for value in values {
+            match runs.last_mut() {
+                Some((last, count)) if *last == value => count.0 += 1,
+                _ => runs.push((value, Compact(1))),
+            }
+        }
+        Self(runs)
+    }
+}
+
+/// A voter's statement on its head. It is valid only in the next block.
+///
+/// It *seals* a slot of a core if the voter's index has assured no unregistered report of that slot,
+/// and never will. Most statements seal all settled slots, and so are equal.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+pub struct Statement {
+    /// One claim for each entry that the head lists.
+    pub claims: Runs<Claim>,
+    /// For each core, whether only its slots below `sealed_end` are sealed, and not all settled ones.
+    pub lagging_cores: Runs<bool>,
+    /// The first slot that is not sealed on the lagging cores.
+    pub sealed_end: Slot,
+}
+
+impl Statement {
+    pub(crate) fn to_payload(&self, head_hash: &Hash) -> Payload {
+        Payload::new(&(b"coreguard_ledger_statement", head_hash, self))
+    }
+
+    pub(crate) fn is_well_formed(&self, entry_count: usize, core_count: CoreIndex) -> bool {
+        self.claims.has_len(entry_count) && self.lagging_cores.has_len(core_count.into())
+    }
+
+    /// Iterates over each core's first unsealed slot, on a head whose first unsettled one is `settled_end`.
+    pub(crate) fn iterate_sealed_ends(&self, settled_end: Slot) -> impl Iterator<Item = Slot> {
+        let lagging_end = self.sealed_end.min(settled_end);
+        (self.lagging_cores.iterate_values())
+            .map(move |is_lagging| if is_lagging { lagging_end } else { settled_end })
+    }
+}
+
+/// One statement, with the voters that have made it.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+#[allow(missing_docs)]
+pub struct StatementGroup {
+    pub statement: Statement,
+    pub signatures: Signatures,
+}
+
+/// What the statements of one block prove.
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) struct Tally {
+    /// For each entry that the parent lists: `Held` by a quorum, `Denied` by two thirds, or neither.
+    pub claims: Vec<Claim>,
+    /// For each core, the first slot that no quorum seals.
+    pub sealed_ends: Vec<Slot>,
+}
+
+impl Tally {
+    /// `groups` must be well formed, and have no voter twice.
+    pub fn new(
+        groups: &[StatementGroup],
+        parameters: &Parameters,
+        entry_count: usize,
+        settled_end: Slot,
+    ) -> Self {
+        let mut claim_counts = vec![[0; 3]; entry_count];
+        let mut seal_counts = vec![BTreeMap::<Slot, usize>::new(); parameters.core_count().into()];
+        for StatementGroup { statement, signatures } in groups {
+            let voter_count = signatures.iterate_signers().count();
+            for (counts, claim) in claim_counts.iter_mut().zip(statement.claims.iterate_values()) {
+                counts[claim as usize] += voter_count;
+            }
+            for (counts, end) in
+                seal_counts.iter_mut().zip(statement.iterate_sealed_ends(settled_end))
+            {
+                *counts.entry(end).or_default() += voter_count;
+            }
+        }
+        // A receipt's quorum shares a correct validator with any two thirds.
+        let decide_claim = |[held_count, denied_count, _]: [usize; 3]| {
+            if held_count >= parameters.quorum() {
+                Claim::Held
+            } else if denied_count >= parameters.two_thirds() {
+                Claim::Denied
+            } else {
+                Claim::Unknown
+            }
+        };
+        let find_sealed_end = |counts: BTreeMap<Slot, usize>| {
+            let mut total = 0;
+            let highest = counts.into_iter().rev().find(|(_, count)| {
+                total += count;
+                total >= parameters.quorum()
+            });
+            highest.map_or(0, |(end, _)| end)
+        };
+        Self {
+            claims: claim_counts.into_iter().map(decide_claim).collect(),
+            sealed_ends: seal_counts.into_iter().map(find_sealed_end).collect(),
+        }
+    }
+}
