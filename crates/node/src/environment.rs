@@ -2,6 +2,7 @@
 
 use std::{io, net::SocketAddr, sync::Arc};
 
+use coreguard_ledger::{Entry, FinalBlock, Permission};
 use coreguard_network::{bind_socket, bind_wildcard_socket, quinn::AsyncUdpSocket};
 use coreguard_refine::{BuiltinRefiner, Refiner};
 use coreguard_runtime::{Clock, RawClock, SystemClock};
@@ -23,6 +24,21 @@ pub struct Environment {
     /// Observes or alters outgoing messages.
     #[cfg(feature = "fault-injection")]
     pub interceptor: Option<Arc<dyn coreguard_network::Interceptor>>,
+    /// Observes the ledger.
+    pub ledger_probe: Option<Arc<dyn LedgerProbe>>,
+}
+
+/// Lets a test check the ledger's invariants.
+pub trait LedgerProbe: Send + Sync {
+    /// Returns whether the validator announces a BLS key. Without one it signs with Ed25519, which
+    /// takes a small network less time.
+    fn uses_bls_key(&self) -> bool;
+
+    /// Called for each block that becomes the head, also when the log is replayed.
+    fn observe_block(&self, block: &FinalBlock);
+
+    /// Called before the shard of `entry` is assured, with what the ledger's rules say about that.
+    fn observe_assurance(&self, entry: Entry, permission: Permission);
 }
 
 impl Environment {
@@ -36,6 +52,7 @@ impl Environment {
             refiner: Arc::new(BuiltinRefiner),
             #[cfg(feature = "fault-injection")]
             interceptor: None,
+            ledger_probe: None,
         }
     }
 

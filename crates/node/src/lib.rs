@@ -11,6 +11,7 @@
 //! | `distribution` | Scatters shards and collects their assurances; receives and assures others' shards |
 //! | `reads` | Serves guarantees, shards, segments and bundles |
 //! | `tickets` | Makes, forwards and pools lottery tickets |
+//! | `ledger` | Votes on the ledger's blocks, and follows them |
 //! | `signer` | Owns the secret keys and the signing log |
 //! | `custody` | Owns the store: ingests, looks up, backfills, repairs and expires records |
 //! | `chain` | Follows the schedule, checks the clock and keeps the mesh current |
@@ -30,6 +31,7 @@ mod environment;
 mod events;
 mod guarantor;
 mod inspection;
+mod ledger;
 mod limits;
 mod node;
 mod reads;
@@ -43,7 +45,8 @@ mod timing;
 
 pub use chain::RosterConnections;
 pub use config::{Config, ConfigError, ImportPath, RpcSettings, Settings, ShardRelay};
-pub use environment::Environment;
+pub use environment::{Environment, LedgerProbe};
 pub use events::{CpuTimes, Event, Milestone, Timeline};
+pub use ledger::LedgerStatus;
 pub use node::{Node, StartError, Status};
 pub use supervisor::{Supervisor, TaskFailure};

@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
 
+use coreguard_ledger::VoterSecret;
 use coreguard_network::{Endpoint, EndpointConfig, EndpointStats, PeerState, Role};
 use coreguard_protocol::{
     CoreIndex, EpochIndex, MAX_CLOCK_SKEW, Network, PeerId, Public, Refusal, Schedule, Seed, Slot,
@@ -26,6 +27,7 @@ use crate::{
     distribution::{Assurer, Distributor},
     events::EventSender,
     guarantor::{self, Guarantor},
+    ledger::{self, Ledger, LedgerStatus},
     limits::LoadMonitor,
     reads::Reads,
     relay::Relay,
@@ -90,6 +92,8 @@ pub struct Status {
     pub missing_shard_count: usize,
     /// The length of the shards and proofs that handover and repair have stored since the start.
     pub restored_bytes: u64,
+    /// The ledger's head and state.
+    pub ledger: LedgerStatus,
     /// Connections and traffic.
     pub network: EndpointStats,
     /// Records and bytes on disk.
@@ -112,7 +116,8 @@ impl Node {
         coreguard_coding::start_helper_threads();
         // Otherwise each rotation's first-time guarantors would build them on a package's path.
         coreguard_coding::Code::initialize_tables();
-        let Environment { socket, clock, raw_clock, file_system, refiner, .. } = environment;
+        let Environment { socket, clock, raw_clock, file_system, refiner, ledger_probe, .. } =
+            environment;
         let (key, network_id) = (seed.derive_signing_key(), network.id());
         let store_config = StoreConfig {
             directory: data_directory,
@@ -138,7 +143,8 @@ impl Node {
 
         let (schedule, chain_seed) =
             (schedule_log.schedule.clone(), seed.derive_random_seed(b"node"));
-        let chain = Arc::new(Chain::new(schedule, clock.clone(), key.public(), chain_seed));
+        let chain =
+            Arc::new(Chain::new(schedule, clock.clone(), key.public(), chain_seed, ledger_probe));
         let random_seed = chain.create_rng("transport").random();
         let defaults = EndpointConfig::new(key.to_secret_bytes(), network_id, Role::Validator);
         let endpoint_config = EndpointConfig {
@@ -164,7 +170,7 @@ impl Node {
         let (files, signing_log) = (directory.files.clone(), directory.signing_log.clone());
         let peers = Peers { chain: chain.clone(), endpoint: endpoint.clone() };
         let floor_keeper = FloorKeeper::start(peers.clone(), files.clone(), floor, &supervisor);
-        let counter = chain.clone().count_running_time(retention_clock, raw_clock);
+        let counter = chain.clone().count_running_time(retention_clock, raw_clock.clone());
         supervisor.spawn_service("running time", counter);
         let bootstrap_peers = settings.bootstrap_peers.clone();
         let schedule =
@@ -180,6 +186,15 @@ impl Node {
             events.clone(),
             &supervisor,
         );
+        let ledger_handles = ledger::Handles {
+            peers: peers.clone(),
+            custody: custody.clone(),
+            files: files.clone(),
+            raw_clock,
+            settings: settings.clone(),
+            supervisor: supervisor.clone(),
+        };
+        let ledger = Ledger::start(ledger_handles, VoterSecret::new(&seed));
         let signer = Arc::new(Signer::new(seed, signing_log, chain.clone(), &custody));
         supervisor.spawn_service("signing log", signer.clone().prune_log());
         let addresses = Arc::new(Addresses {
@@ -270,6 +285,7 @@ impl Node {
             ),
             chain,
             custody,
+            ledger,
             signer,
             assurer,
             schedule,
@@ -347,6 +363,7 @@ impl Node {
             repair: synchronizer.get_repair_status(),
             missing_shard_count: custody_status.missing_shard_count as usize,
             restored_bytes: synchronizer.transfers.get_restored_bytes(),
+            ledger: self.server.ledger.get_status(),
             network: self.endpoint.get_stats(),
             store: custody.catalog.get_stats(),
         }

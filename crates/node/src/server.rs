@@ -17,6 +17,7 @@ use crate::{
     custody::{Custody, Retirement, Synchronizer},
     distribution::Assurer,
     guarantor::Guarantor,
+    ledger::Ledger,
     reads::Reads,
     relay::Relay,
     request::{Call, Request, RequestError},
@@ -37,6 +38,8 @@ fn is_cancellable(stream_kind: u8, access: Access) -> bool {
     match stream_kind {
         // A builder may leave once its package has arrived.
         kind::SUBMIT_PACKAGE | kind::SUBMIT_AND_WATCH | kind::SUBMIT_BUNDLE => false,
+        // A message counts against its sender until the ledger has handled it.
+        kind::LEDGER => false,
         kind::GET_SHARD | kind::COPY_SHARDS => true,
         _ => access == Access::Anyone,
     }
@@ -48,6 +51,7 @@ type Handler<'a> = BoxFuture<'a, Result<(), RequestError>>;
 pub struct Server {
     pub chain: Arc<Chain>,
     pub custody: Arc<Custody>,
+    pub ledger: Arc<Ledger>,
     pub signer: Arc<Signer>,
     pub guarantor: Arc<Guarantor>,
     pub assurer: Arc<Assurer>,
@@ -152,6 +156,8 @@ impl Server {
             kind::PUSH_SHARD_EARLY => (Validators, assurer.handle_early_push(request).boxed()),
             kind::PUSH_SHARDS => (Validators, assurer.handle_batch(request).boxed()),
             kind::RELAY_SHARDS => (Validators, relay.handle_shards(request).boxed()),
+
+            kind::LEDGER => (Anyone, self.ledger.handle_request(request).boxed()),
 
             _ => return self.route_call(request),
         })

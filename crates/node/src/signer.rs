@@ -1,4 +1,5 @@
-//! The only owner of the validator's secret keys and of its signing log.
+//! The only owner of the validator's secret keys and of its signing log. The ledger's replica gets
+//! a copy of the keys, and has its own log.
 //!
 //! Each method enforces the rules for its kind of signature, so no caller can skip them.
 
@@ -121,6 +122,10 @@ impl Signer {
         }
         if !self.seals.may_assure(guarantee.into()) {
             return Err(Reason::NotSynced.into());
+        }
+        let permission = chain.ledger.request_assurance(guarantee.into(), chain.get_uptime());
+        if let Some(probe) = &chain.ledger_probe {
+            probe.observe_assurance(guarantee.into(), permission);
         }
         let validator = chain.parameters().get_shard_holder(guarantee.core(), shard.index());
         Ok(Assurance::sign(chain.network(), guarantee, validator, &self.key))

@@ -58,6 +58,10 @@ pub struct ClusterConfig {
     pub parameters: Parameters,
     /// The epochs that the first schedule record covers.
     pub epoch_count: u32,
+    /// The ledger's interval, if it is not one slot.
+    pub block_ms: Option<u32>,
+    /// Whether validators announce BLS keys. Without them, a block takes a tenth of the real time.
+    pub uses_bls_keys: bool,
     /// Every host's link.
     pub link: Link,
     /// Every host's settings.
@@ -74,7 +78,15 @@ impl ClusterConfig {
             ..Parameters::new(validator_count, GENESIS_TIME)
         };
         let link = Link { delay: Duration::from_millis(10), ..Link::default() };
-        Self { seed, parameters, epoch_count: 1_000, link, settings: Settings::default() }
+        Self {
+            seed,
+            parameters,
+            epoch_count: 1_000,
+            block_ms: None,
+            uses_bls_keys: false,
+            link,
+            settings: Settings::default(),
+        }
     }
 }
 
@@ -92,6 +104,7 @@ pub struct Cluster {
     pub rng: ChaCha8Rng,
     /// The link of a new process or client.
     pub link: Link,
+    uses_bls_keys: bool,
     clock: TokioClock,
     /// Ahead of `clock` by the largest error that all hosts have shared.
     pub(crate) network_clock: Arc<SkewedClock>,
@@ -103,13 +116,26 @@ pub struct Cluster {
 impl Cluster {
     /// Starts all validators, and returns once they sign packages of the current slot.
     pub async fn start(config: ClusterConfig) -> Self {
-        let ClusterConfig { seed, parameters, epoch_count, link, settings } = config;
+        let ClusterConfig {
+            seed,
+            parameters,
+            epoch_count,
+            block_ms,
+            uses_bls_keys,
+            link,
+            settings,
+        } = config;
         let (validator_count, builder) = (parameters.validator_count, get_builder_key().public());
         let addresses = (0..validator_count).map(get_address);
         // The genesis time is part of the network ID, and thus of every hash.
         let genesis_time_ms = parameters.genesis_time_ms + seed % (1 << 32);
         let parameters = Parameters { genesis_time_ms, ..parameters };
-        let specification = build_development_network(parameters, addresses, builder, epoch_count);
+        let defaults =
+            build_development_network(parameters.clone(), addresses, builder, epoch_count);
+        let mut roster =
+            Roster::clone(&defaults.expect("the parameters are valid").first_record().roster);
+        roster.set_block_ms(block_ms.unwrap_or(parameters.slot_ms));
+        let specification = development::build_network(parameters, roster, epoch_count);
         let schedule = Arc::new(Schedule::new(specification.expect("the parameters are valid")));
         let clock = TokioClock::new(Duration::from_millis(genesis_time_ms));
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
@@ -123,6 +149,7 @@ impl Cluster {
             schedule,
             rng,
             link,
+            uses_bls_keys,
             clock,
             network_clock: Arc::new(SkewedClock::new(clock)),
             client_clock: Arc::new(SkewedClock::new(clock)),
@@ -246,6 +273,7 @@ impl Cluster {
             validator: host.validator,
             key: host.get_key().public(),
             process_number: host.start_count,
+            uses_bls_key: self.uses_bls_keys,
             is_killed: host.is_killed.clone(),
             clock: host.clock.clone(),
             network_clock: self.network_clock.clone(),
@@ -257,6 +285,7 @@ impl Cluster {
             raw_clock: Arc::new(TokioClock::new(Duration::ZERO)),
             file_system: Arc::new(host.disk.clone()),
             refiner: probe.clone(),
+            ledger_probe: Some(probe.clone()),
             interceptor: Some(probe),
         };
         let (network, settings) = (self.schedule.network().clone(), host.settings.clone());

@@ -11,6 +11,7 @@ mod faulty_peer;
 mod forgery;
 mod gauges;
 mod host;
+mod ledger;
 mod observer;
 mod package;
 pub mod random;

@@ -26,6 +26,7 @@ use tokio::time::Instant;
 use crate::{
     Behavior, HostIndex, TestPackage, Violation,
     executor::{MAX_SHORT_JOB_MS, delay_current_job},
+    ledger::LedgerHistory,
     samples::MessageSamples,
 };
 
@@ -33,6 +34,7 @@ use crate::{
 pub struct Observer {
     schedule: Arc<Schedule>,
     state: Mutex<State>,
+    pub(crate) ledger: Mutex<LedgerHistory>,
     pub(crate) samples: Mutex<MessageSamples>,
 }
 
@@ -64,7 +66,12 @@ struct State {
 
 impl Observer {
     pub(crate) fn new(schedule: Arc<Schedule>) -> Self {
-        Self { schedule, state: Mutex::default(), samples: Mutex::default() }
+        Self {
+            schedule,
+            state: Mutex::default(),
+            ledger: Mutex::default(),
+            samples: Mutex::default(),
+        }
     }
 
     /// Computes the results of `signed`. Only registered packages may be refined and signed.
@@ -150,6 +157,7 @@ pub(crate) struct Probe {
     pub validator: ValIndex,
     pub key: Public,
     pub process_number: u32,
+    pub uses_bls_key: bool,
     pub is_killed: Arc<AtomicBool>,
     pub clock: Arc<dyn Clock>,
     pub network_clock: Arc<dyn Clock>,

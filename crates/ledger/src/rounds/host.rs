@@ -9,8 +9,8 @@ use coreguard_protocol::{
 use parking_lot::{Mutex, RwLock};
 
 use crate::{
-    Certificate, CertifiedBlock, Entry, Envelope, Event, Holdings, Origin, Permission, Round,
-    Snapshot, State, Voters,
+    Certificate, CertifiedBlock, Entry, Envelope, Event, Holdings, Origin, Permission, Snapshot,
+    State, Voters,
 };
 
 /// The validator around a [`Replica`](crate::Replica).
@@ -68,8 +68,8 @@ pub enum Record {
     Snapshot(Box<Snapshot>),
     /// The validator has entered the round of these round changes.
     Round(Box<Certificate>),
-    /// It has prevoted in this round.
-    Prevote(Round),
+    /// It has decided its prevote of that round.
+    Prevote,
     /// It has precommitted this block, which has these prevotes.
     Lock(Arc<CertifiedBlock>),
     /// This block, with these precommits, is its head.

@@ -110,9 +110,7 @@ impl Replica {
                 drop(state);
                 self.commit_block(block, transition);
             }
-            Record::Round(_) | Record::Prevote(_) | Record::Lock(_) => {
-                self.logged_votes.push(record)
-            }
+            Record::Round(_) | Record::Prevote | Record::Lock(_) => self.logged_votes.push(record),
         }
         Ok(())
     }
@@ -187,7 +185,8 @@ impl Replica {
         }
     }
 
-    /// Takes every step that is due, and returns the monotonic time of the next one.
+    /// Takes every step that is due, and returns the monotonic time of the next one. Call it also
+    /// after [`Holdings::confirm_head`](crate::Holdings::confirm_head).
     pub fn advance(&mut self, host: &dyn Host) -> Duration {
         self.update_origin(host);
         loop {

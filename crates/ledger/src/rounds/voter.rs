@@ -11,7 +11,7 @@ use super::{
     context::Context,
     leader::Leader,
     locks::LockRules,
-    timing::{self, ATTEMPT_INTERVAL, CANDIDATE_COUNT, POLL_INTERVAL, select_leader},
+    timing::{self, ATTEMPT_INTERVAL, CANDIDATE_COUNT, select_leader},
 };
 use crate::{
     Ballot, Certificate, CertifiedBlock, Contribution, Message, Proposal, Round, SignedStatement,
@@ -85,7 +85,7 @@ impl Voter {
                     voter.rules.enter_round(certificate.ballot.round);
                     voter.round.certificate = Some(*certificate);
                 }
-                Record::Prevote(_) => voter.rules.restore_prevote(),
+                Record::Prevote => voter.rules.restore_prevote(),
                 Record::Lock(lock) => {
                     voter.rules.restore_lock(
                         lock.certificate.ballot.round,
@@ -108,7 +108,7 @@ impl Voter {
     pub fn list_records(&self) -> Vec<Record> {
         let round =
             self.round.certificate.clone().map(|certificate| Record::Round(certificate.into()));
-        let prevote = self.rules.has_prevoted().then(|| Record::Prevote(self.get_round()));
+        let prevote = self.rules.has_prevoted().then_some(Record::Prevote);
         round.into_iter().chain(prevote).chain(self.lock.clone().map(Record::Lock)).collect()
     }
 
@@ -165,10 +165,7 @@ impl Voter {
             self.send_contribution(context);
         }
         let leader_time = self.advance_leader(context);
-        let vote_time = match may_sign {
-            true => self.cast_votes(context),
-            false => context.own_index.map(|_| context.now + POLL_INTERVAL),
-        };
+        let vote_time = if may_sign { self.cast_votes(context) } else { None };
         self.lead_next_round(context);
         if context.now >= self.round.deadline {
             self.handle_timeout(context, may_sign);
@@ -305,7 +302,7 @@ impl Voter {
             {
                 return Some(context.now + delay);
             }
-            context.log_record(Record::Prevote(self.get_round()));
+            context.log_record(Record::Prevote);
             if self.rules.try_prevote(candidate.hash, justified_round) {
                 let ballot =
                     context.create_ballot(self.get_round(), Subject::Prevote(candidate.hash));

@@ -84,8 +84,13 @@ impl ClockAgreement {
     /// Returns the oldest anchor that may be signed without a log entry, while the time is agreed
     /// and irreversible.
     pub fn get_first_signable_anchor(&self) -> Option<Slot> {
-        self.get_agreed_time().filter(|_| self.is_irreversible())?;
+        self.get_irreversible_time()?;
         self.progress.borrow().first_signable_anchor
+    }
+
+    /// Returns the agreed time, while a quorum has it as its floor.
+    pub fn get_irreversible_time(&self) -> Option<Duration> {
+        self.get_agreed_time().filter(|_| self.is_irreversible())
     }
 
     pub async fn wait_for_agreed_time(&self) -> Duration {

@@ -26,6 +26,7 @@ mod schedule_log;
 
 use std::{ops::Range, sync::Arc, time::Duration};
 
+use coreguard_ledger::View;
 use coreguard_protocol::{
     ChainView, Epoch, EpochIndex, Hash, MAX_CLOCK_SKEW, Network, Parameters, Public, Reason,
     Schedule, Slot, ValIndex, Validator, VerifiedGuarantee, codec::Encode,
@@ -45,7 +46,10 @@ pub use self::{
     schedule::ScheduleFollower,
     schedule_log::ScheduleLog,
 };
-use crate::timing::{PEER_REQUEST_TIMEOUT, Timing};
+use crate::{
+    LedgerProbe,
+    timing::{PEER_REQUEST_TIMEOUT, Timing},
+};
 
 /// The schedule and the slot clock, as one validator sees them.
 pub struct Chain {
@@ -53,6 +57,10 @@ pub struct Chain {
     pub agreement: ClockAgreement,
     pub own_key: Public,
     pub timing: Timing,
+    /// The ledger's head, and the undecided entries that this validator holds.
+    pub ledger: Arc<View>,
+    pub ledger_probe: Option<Arc<dyn LedgerProbe>>,
+    start_instant: Instant,
     clock: Arc<FlooredClock>,
     retention_clock: Mutex<RetentionClock>,
     random_seed: Hash,
@@ -64,12 +72,16 @@ impl Chain {
         clock: Arc<FlooredClock>,
         own_key: Public,
         random_seed: Hash,
+        ledger_probe: Option<Arc<dyn LedgerProbe>>,
     ) -> Self {
         Self {
             timing: Timing::new(schedule.parameters()),
             schedule,
             agreement: ClockAgreement::new(clock.clone()),
             own_key,
+            ledger: Arc::default(),
+            ledger_probe,
+            start_instant: Instant::now(),
             clock,
             retention_clock: Mutex::default(),
             random_seed,
@@ -83,6 +95,21 @@ impl Chain {
     /// Returns the later of the wall clock and the floor. Peers may not have confirmed it.
     pub fn now(&self) -> Duration {
         self.clock.now()
+    }
+
+    /// Returns the monotonic time since the start.
+    pub fn get_uptime(&self) -> Duration {
+        self.start_instant.elapsed()
+    }
+
+    /// Notes that the shard of `guarantee` is durable.
+    pub fn add_held_entry(&self, guarantee: &VerifiedGuarantee) {
+        self.ledger.holdings.lock().add_entry(guarantee.into(), self.get_uptime());
+    }
+
+    /// Returns the time up to which retention has elapsed by this validator's running time.
+    pub fn get_retention_time(&self) -> Option<Duration> {
+        self.retention_clock.lock().get_time()
     }
 
     /// Returns the clock of [`Self::now`].
@@ -113,7 +140,7 @@ impl Chain {
         // Nobody can confirm a time after the schedule's retention, so the local clock stands in.
         let time = (self.agreement.get_expiry_time())
             .or_else(|| self.is_schedule_expired().then(|| self.now()));
-        let times = time.zip(self.retention_clock.lock().get_time());
+        let times = time.zip(self.get_retention_time());
         let slot = times.map(|(time, limit)| self.get_earliest_slot(time.min(limit)));
         slot.map_or(0, |slot| self.parameters().get_oldest_retained_anchor(slot))
     }

@@ -209,6 +209,9 @@ impl Committer {
         for outcome in outcomes.iter_mut().flatten() {
             let Ok(Stored { guarantee, shard_index }) = outcome else { continue };
             self.parents.add_child(guarantee);
+            if durability.is_ok() && shard_index.is_some() {
+                self.chain.add_held_entry(guarantee);
+            }
             match durability {
                 Ok(()) => self.events.emit(Event::Stored {
                     guarantee: guarantee.clone(),

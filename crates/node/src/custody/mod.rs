@@ -21,6 +21,7 @@ mod certification;
 mod checkpoint;
 mod digests;
 mod divergence;
+mod entries;
 mod handover;
 mod history;
 mod ingest;
@@ -52,7 +53,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use coreguard_coding::Exports;
 use coreguard_protocol::{
-    SegmentTreeRoot, VerifiedGuarantee, WorkPackageHash,
+    SegmentTreeRoot, Tenure, VerifiedGuarantee, WorkPackageHash,
     messages::{GuaranteeKey, ListPosition},
 };
 use coreguard_recovery::{LocalSource, RefinedPackage};
@@ -149,6 +150,11 @@ impl Custody {
         supervisor.spawn_service("cache expiry", this.clone().expire_cache());
         supervisor.spawn_service("data directory", this.clone().watch_directory());
         this
+    }
+
+    /// Returns whether `predecessor` has been told that it may stop.
+    pub fn is_released(&self, predecessor: &Tenure) -> bool {
+        self.releases.list_tenures().contains(&predecessor.get_id())
     }
 
     async fn expire_cache(self: Arc<Self>) {

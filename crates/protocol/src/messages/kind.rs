@@ -83,6 +83,8 @@ pub const QUERY_TICKET: u8 = 254;
 /// `-> Option<AddressAnnouncement> ++ Option<Digest>`, then `<- len++[AddressAnnouncement]`: all
 /// of the acceptor's, if a digest was sent and theirs differs.
 pub const EXCHANGE_ADDRESSES: u8 = 224;
+/// `-> Request` of `coreguard_ledger`, whose first byte is a method ID, and `<-` its reply, if it has one.
+pub const LEDGER: u8 = 226;
 /// `-> SurveyRequest`, `<- len++[ListPosition]` in ascending order.
 pub const SURVEY_KEY: u8 = 225;
 /// `-> SealRequest`, `<- Seal`.

@@ -214,7 +214,8 @@ impl Schedule {
         first_epochs.into_iter().flat_map(|epoch| self.history.read().build_record(epoch))
     }
 
-    fn find_record(&self, epoch: EpochIndex) -> Option<ScheduleRecord> {
+    /// Returns the record that covers `epoch`.
+    pub fn find_record(&self, epoch: EpochIndex) -> Option<ScheduleRecord> {
         let first_record = self.network.first_record();
         if first_record.epochs().contains(&epoch) {
             return Some(first_record.clone());

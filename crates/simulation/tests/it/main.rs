@@ -26,6 +26,7 @@ mod history_admission;
 mod imports;
 mod large_faults;
 mod late_guarantees;
+mod ledger;
 mod outcomes;
 mod overload;
 mod peer_budgets;

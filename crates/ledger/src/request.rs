@@ -1,0 +1,40 @@
+//! The requests of the ledger's stream kind. The first byte of each is its method ID.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use coreguard_protocol::{
+    Hash, Slot,
+    codec::{Decode, Encode},
+};
+
+use crate::{CertifiedBlock, Entry, Envelope, Position, Snapshot};
+
+/// The longest request, which is a whole block with the record of its origin.
+pub const MAX_REQUEST_LEN: usize = 4 << 20;
+/// The longest reply, which is a snapshot with every pending entry that a state may keep.
+pub const MAX_REPLY_LEN: usize = 256 << 20;
+
+/// What one validator asks another.
+#[derive(Clone, Debug, Encode, Decode)]
+pub enum Request {
+    /// A message of the rounds. It has no reply.
+    Deliver(Envelope),
+    /// The reply is the acceptor's [`Position`].
+    GetHead,
+    /// Names the initiator's head and its hash. The reply is an [`Update`].
+    GetUpdate(Position, Hash),
+    /// Names the first slot of a successor's term. The reply is [`Inherited`].
+    GetInherited(Slot),
+}
+
+/// What brings a validator's head up to that of a peer.
+#[derive(Clone, Debug, Encode, Decode)]
+pub enum Update {
+    /// The blocks after that head, in order. There are none if the peer has no later head.
+    Blocks(Vec<Arc<CertifiedBlock>>),
+    /// The peer no longer has those blocks, or its chain does not have that head.
+    Snapshot(Box<Snapshot>),
+}
+
+/// The result of [`Holdings::list_assurable`](crate::Holdings::list_assurable).
+pub type Inherited = BTreeSet<Entry>;

@@ -1,0 +1,220 @@
+//! The one task that owns the replica. Each step is a blocking job that handles all waiting input and
+//! syncs the log. The step's messages leave after it.
+
+use std::{
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use coreguard_ledger::{
+    BlockError, Effects, Envelope, Host, MAX_REQUEST_LEN, Message, Recipient, Record, Replica,
+    Request, Snapshot, Update, VoterSecret,
+};
+use coreguard_network::{PeerDetails, TrafficClass};
+use coreguard_protocol::{ChainView, Public, Validator, codec, messages::kind};
+use coreguard_request::{Method, call_short, format::Raw};
+use coreguard_runtime::{Pool, run_blocking};
+use coreguard_store::CheckpointLog;
+use futures::{StreamExt, stream::FuturesUnordered};
+use rand::Rng;
+use tokio::{
+    sync::{mpsc, oneshot},
+    time::{sleep, timeout},
+};
+
+use super::Ledger;
+use crate::timing::MESSAGE_TIMEOUT;
+
+const LOG_NAME: &str = "ledger";
+/// A peer that is further behind gets a snapshot, which at full load has the size of 130 blocks.
+const RECENT_BLOCK_COUNT: usize = 32;
+const MAX_COMMANDS_PER_STEP: usize = 2_048;
+const OPEN_RETRY_DELAY: Duration = Duration::from_secs(5);
+
+/// A request of CE 226 without a reply.
+struct Delivery;
+
+impl Method for Delivery {
+    const KIND: u8 = kind::LEDGER;
+    type Request = Raw<MAX_REQUEST_LEN>;
+    type Reply = ();
+}
+
+pub enum Command {
+    /// An encoded [`Request::Deliver`] from a validator. The sender is dropped once it is handled.
+    Deliver(Public, Bytes, oneshot::Sender<()>),
+    Import(Update, oneshot::Sender<Result<(), BlockError>>),
+    CreateSnapshot(oneshot::Sender<Option<Snapshot>>),
+    /// Something that the replica reads has changed.
+    Wake,
+}
+
+pub struct Driver {
+    ledger: Arc<Ledger>,
+    replica: Replica,
+    log: CheckpointLog,
+    /// Whether the log lacks a record, because its last write failed.
+    is_log_behind: bool,
+}
+
+/// An encoded request, and its recipients.
+type Outgoing = (Bytes, Vec<PeerDetails>);
+
+impl Driver {
+    pub async fn run(
+        ledger: Arc<Ledger>,
+        secret: VoterSecret,
+        mut receiver: mpsc::UnboundedReceiver<Command>,
+    ) {
+        let mut driver = loop {
+            let (ledger, secret) = (ledger.clone(), secret.clone());
+            match run_blocking(Pool::Short, move || Self::open(ledger, secret)).await {
+                Ok(driver) => break driver,
+                Err(error) => tracing::error!(%error, "cannot read the ledger's log"),
+            }
+            sleep(OPEN_RETRY_DELAY).await;
+        };
+        let mut commands = Vec::new();
+        loop {
+            let (outgoing, next_time);
+            let step = move || (driver.run_step(commands), driver);
+            ((outgoing, next_time), driver) = run_blocking(Pool::Short, step).await;
+            for (request, peers) in outgoing {
+                ledger
+                    .handles
+                    .supervisor
+                    .spawn("ledger message", deliver_request(ledger.clone(), request, peers));
+            }
+            commands = Vec::new();
+            let delay = next_time.saturating_sub(ledger.get_monotonic_time());
+            let _ = timeout(delay, receiver.recv_many(&mut commands, MAX_COMMANDS_PER_STEP)).await;
+        }
+    }
+
+    /// Replays the log. It blocks on the disk.
+    fn open(ledger: Arc<Ledger>, secret: VoterSecret) -> Result<Self, coreguard_store::Error> {
+        let (log, items) = ledger.handles.files.open_checkpoint_log(LOG_NAME)?;
+        let records = items.iter().map_while(|item| codec::decode::<Record>(item).ok());
+        let chain = &ledger.handles.peers.chain;
+        let (network, random_seed) =
+            (Arc::new(chain.network().clone()), chain.create_rng("ledger").random());
+        let uses_bls_key = chain.ledger_probe.as_ref().is_none_or(|probe| probe.uses_bls_key());
+        let replica =
+            Replica::new(network, secret, uses_bls_key, random_seed, chain.ledger.clone(), records);
+        Ok(Self { ledger, replica, log, is_log_behind: false })
+    }
+
+    /// Returns the messages to send, and the monotonic time of the next step.
+    fn run_step(&mut self, commands: Vec<Command>) -> (Vec<Outgoing>, Duration) {
+        let ledger = self.ledger.clone();
+        commands.into_iter().for_each(|command| self.run_command(command));
+        let next_time = self.replica.advance(&*ledger);
+        ledger.round.store(self.replica.get_round(), Ordering::Relaxed);
+
+        let Effects { records, needs_checkpoint, mut messages, sync_peers, blocks } =
+            self.replica.take_effects();
+        self.write_log(&records, needs_checkpoint);
+        if self.is_log_behind {
+            messages.retain(|(_, envelope)| matches!(envelope.message, Message::Status(_)));
+        }
+        if !sync_peers.is_empty() {
+            ledger.request_sync(sync_peers);
+        }
+        for block in blocks {
+            if let Some(probe) = &ledger.handles.peers.chain.ledger_probe {
+                probe.observe_block(&block);
+            }
+            let mut recent_blocks = ledger.recent_blocks.lock();
+            let parent_hash = block.block.block.header.parent_hash;
+            if recent_blocks
+                .back()
+                .is_some_and(|last| last.block.header.compute_hash() != parent_hash)
+            {
+                recent_blocks.clear();
+            } else if recent_blocks.len() == RECENT_BLOCK_COUNT {
+                recent_blocks.pop_front();
+            }
+            recent_blocks.push_back(block.block);
+        }
+        let outgoing = messages
+            .into_iter()
+            .map(|(recipient, envelope)| self.address_message(recipient, envelope));
+        (outgoing.collect(), next_time)
+    }
+
+    /// A reply that nobody awaits any more is discarded.
+    fn run_command(&mut self, command: Command) {
+        match command {
+            Command::Deliver(sender, request, _completion) => {
+                if let Ok(Request::Deliver(envelope)) = codec::decode(&request) {
+                    self.replica.handle_message(&*self.ledger, sender, envelope);
+                }
+            }
+            Command::Import(update, reply) => _ = reply.send(self.import_update(update)),
+            Command::CreateSnapshot(reply) => _ = reply.send(self.replica.create_snapshot()),
+            Command::Wake => {}
+        }
+    }
+
+    fn import_update(&mut self, update: Update) -> Result<(), BlockError> {
+        match update {
+            Update::Blocks(blocks) => {
+                // The rounds may have advanced the head since the request.
+                let position = self.replica.get_position();
+                let mut later =
+                    blocks.into_iter().filter(|block| block.block.header.get_position() > position);
+                later.try_for_each(|block| self.replica.import_block(block))
+            }
+            Update::Snapshot(snapshot) => {
+                let epoch = self.ledger.handles.peers.chain.get_epoch(snapshot.header.voter_epoch);
+                let roster = epoch.ok_or(BlockError::UnknownVoters)?.roster().clone();
+                self.replica.import_snapshot(*snapshot, roster)
+            }
+        }
+    }
+
+    fn write_log(&mut self, records: &[Record], needs_checkpoint: bool) {
+        if records.is_empty() && !needs_checkpoint {
+            return;
+        }
+        let encode = |records: &[Record]| Vec::from_iter(records.iter().map(codec::encode));
+        let is_appended = !needs_checkpoint
+            && !self.is_log_behind
+            && !self.log.needs_checkpoint()
+            && self.log.append(&encode(records)).is_ok();
+        let result = if is_appended {
+            Ok(())
+        } else {
+            self.log.replace(&encode(&self.replica.create_checkpoint()))
+        };
+        if let Err(error) = &result
+            && !self.is_log_behind
+        {
+            tracing::error!(%error, "cannot write the ledger's log, so this validator does not vote");
+        }
+        self.is_log_behind = result.is_err();
+    }
+
+    fn address_message(&self, recipient: Recipient, envelope: Envelope) -> Outgoing {
+        let own_key = self.ledger.handles.peers.chain.own_key;
+        let peers = match recipient {
+            Recipient::One(key) => self.ledger.find_peer(&key).into_iter().collect(),
+            Recipient::All(voters) => {
+                let others =
+                    voters.roster().validators.iter().filter(|voter| voter.ed25519 != own_key);
+                others.map(Validator::to_peer).collect()
+            }
+        };
+        (codec::encode(&Request::Deliver(envelope)), peers)
+    }
+}
+
+/// A message that is lost costs a timeout of its round, so it is not sent again.
+async fn deliver_request(ledger: Arc<Ledger>, request: Bytes, peers: Vec<PeerDetails>) {
+    let endpoint = &ledger.handles.peers.endpoint;
+    // A leader's broadcast yields to the bundles of the core that it guarantees.
+    let class = if peers.len() > 1 { TrafficClass::Shards } else { TrafficClass::Critical };
+    let calls = peers.iter().map(|peer| call_short::<Delivery>(endpoint, peer, class, &request));
+    let _ = timeout(MESSAGE_TIMEOUT, FuturesUnordered::from_iter(calls).count()).await;
+}

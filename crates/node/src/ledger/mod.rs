@@ -1,0 +1,181 @@
+//! Runs the ledger. Its rules are in `coreguard_ledger`, and these modules do its I/O.
+//!
+//! | Module | Duty |
+//! |---|---|
+//! | `driver` | The one task that owns the replica: feeds it, logs its records and sends its messages |
+//! | `host` | What the replica reads from the clock, the schedule and the store |
+//! | `server` | Serves CE 226 |
+//! | `sync` | Confirms the head after a start, and fetches blocks and snapshots |
+//! | `holdings` | Finds the shards that the store had before the start, and those of a predecessor |
+
+mod driver;
+mod holdings;
+mod host;
+mod server;
+mod sync;
+
+use std::{
+    collections::{BTreeSet, VecDeque},
+    sync::{Arc, atomic::AtomicU32, atomic::Ordering},
+};
+
+use coreguard_ledger::{
+    CertifiedBlock, Header, MAX_REPLY_LEN, MAX_REQUEST_LEN, Position, Request, Round, State, View,
+    VoterSecret,
+};
+use coreguard_network::{PeerDetails, TrafficClass};
+use coreguard_protocol::{
+    Public,
+    codec::{self, Decode, Encode},
+    messages::kind,
+};
+use coreguard_request::{Method, format::Raw, start_call};
+use coreguard_runtime::{Clock, Pool, run_blocking};
+use coreguard_store::StateFiles;
+use parking_lot::Mutex;
+use tokio::{
+    sync::{Notify, Semaphore, mpsc},
+    time::timeout,
+};
+
+use self::driver::{Command, Driver};
+use crate::{
+    Settings,
+    chain::Peers,
+    custody::Custody,
+    limits::PeerTurns,
+    request::RequestError,
+    supervisor::Supervisor,
+    timing::{PART_TIMEOUT, PEER_REQUEST_TIMEOUT},
+};
+
+/// A longer reply is not decoded on the executor.
+const MAX_INLINE_REPLY_LEN: usize = 4 << 10;
+
+/// A request of CE 226 that has a reply.
+struct Query;
+
+impl Method for Query {
+    const KIND: u8 = kind::LEDGER;
+    type Request = Raw<MAX_REQUEST_LEN>;
+    type Reply = Raw<MAX_REPLY_LEN>;
+}
+
+/// A snapshot of a validator's ledger.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct LedgerStatus {
+    /// The last final block, unless there is none yet.
+    pub head: Option<Header>,
+    /// The round of the next block.
+    pub round: Round,
+    /// Whether a quorum has confirmed the head since the start.
+    pub is_head_confirmed: bool,
+    /// The entries in the state.
+    pub entry_count: usize,
+    /// Those of them that are pending.
+    pub pending_count: usize,
+}
+
+/// What the ledger uses of the rest of the validator.
+pub struct Handles {
+    pub peers: Peers,
+    pub custody: Arc<Custody>,
+    pub files: Arc<StateFiles>,
+    pub raw_clock: Arc<dyn Clock>,
+    pub settings: Arc<Settings>,
+    pub supervisor: Supervisor,
+}
+
+pub struct Ledger {
+    handles: Handles,
+    commands: mpsc::UnboundedSender<Command>,
+    /// The last blocks, for peers that are slightly behind.
+    recent_blocks: Mutex<VecDeque<Arc<CertifiedBlock>>>,
+    round: AtomicU32,
+    /// The validators that have claimed a later head, and what wakes the tasks that fetch it.
+    sync_peers: Mutex<BTreeSet<Public>>,
+    sync_signal: Notify,
+    /// A peer has one request in progress, which bounds `commands`.
+    requests: PeerTurns,
+    /// A reply that copies the state is built for one peer at a time.
+    large_replies: Semaphore,
+}
+
+impl Ledger {
+    pub fn start(handles: Handles, secret: VoterSecret) -> Arc<Self> {
+        let (commands, receiver) = mpsc::unbounded_channel();
+        let this = Arc::new(Self {
+            handles,
+            commands,
+            recent_blocks: Mutex::default(),
+            round: AtomicU32::default(),
+            sync_peers: Mutex::default(),
+            sync_signal: Notify::new(),
+            requests: PeerTurns::default(),
+            large_replies: Semaphore::new(1),
+        });
+        let supervisor = &this.handles.supervisor;
+        supervisor.spawn_service("ledger", Driver::run(this.clone(), secret, receiver));
+        supervisor.spawn_service("ledger sync", this.clone().synchronize());
+        supervisor.spawn_service("ledger holdings", this.clone().maintain_holdings());
+        this
+    }
+
+    pub fn get_status(&self) -> LedgerStatus {
+        let is_head_confirmed = self.get_view().holdings.lock().is_head_confirmed();
+        let status = self.read_state(|state| LedgerStatus {
+            head: Some(*state.header()).filter(|header| header.height > 0),
+            round: self.round.load(Ordering::Relaxed),
+            is_head_confirmed,
+            entry_count: state.count_entries(),
+            pending_count: state.count_pending_entries(),
+        });
+        status.unwrap_or_default()
+    }
+
+    fn get_view(&self) -> &Arc<View> {
+        &self.handles.peers.chain.ledger
+    }
+
+    fn read_state<T>(&self, read: impl FnOnce(&State) -> T) -> Option<T> {
+        self.get_view().state.read_recursive().as_ref().map(read)
+    }
+
+    fn get_position(&self) -> Position {
+        self.read_state(|state| state.header().get_position()).unwrap_or_default()
+    }
+
+    /// Returns the address of a voter, or of a validator of an adjacent epoch.
+    fn find_peer(&self, key: &Public) -> Option<PeerDetails> {
+        let voter = self.read_state(|state| {
+            let index = state.voters().find_index(key)?;
+            Some(state.voters().roster().validators[usize::from(index)].to_peer())
+        });
+        voter.flatten().or_else(|| {
+            let mut epochs = self.handles.peers.chain.get_adjacent_epochs();
+            epochs.find_map(|epoch| Some(epoch.get_validator(epoch.find_validator(key)?).to_peer()))
+        })
+    }
+
+    /// Sends `request` to `peer`, and decodes a reply of at most `max_len` bytes.
+    async fn query_peer<T: Decode + Encode + Send + 'static>(
+        &self,
+        peer: &PeerDetails,
+        request: &Request,
+        max_len: usize,
+    ) -> Result<T, RequestError> {
+        let (endpoint, request) = (&self.handles.peers.endpoint, codec::encode(request));
+        let start = async {
+            let replies =
+                start_call::<Query>(endpoint, peer, TrafficClass::Reads, &request).await?;
+            let mut receiver = replies.into_receiver();
+            Ok::<_, RequestError>((receiver.receive_len(max_len).await?, receiver))
+        };
+        let (len, mut receiver) = timeout(PEER_REQUEST_TIMEOUT, start).await??;
+        let reply = timeout(PART_TIMEOUT, receiver.read_exact(len)).await??;
+        Ok(match len {
+            ..=MAX_INLINE_REPLY_LEN => codec::decode(&reply)?,
+            _ => run_blocking(Pool::Short, move || codec::decode(&reply)).await?,
+        })
+    }
+}

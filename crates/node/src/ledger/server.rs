@@ -1,0 +1,83 @@
+//! Serves CE 226.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use coreguard_ledger::{Host, MAX_REQUEST_LEN, Position, Request, Update};
+use coreguard_network::TrafficClass;
+use coreguard_protocol::{Hash, Reason, Slot, codec, messages::MAX_SMALL_MESSAGE_LEN};
+use coreguard_runtime::{Pool, run_blocking};
+use tokio::sync::oneshot;
+
+use super::{Command, Ledger, Query};
+use crate::request::{Call, Request as Stream, RequestError};
+
+impl Ledger {
+    /// Only validators are served. After a halt, the voters may be older than those of the mesh.
+    pub async fn handle_request(self: &Arc<Self>, stream: &mut Stream) -> Result<(), RequestError> {
+        let peer = stream.peer;
+        if !stream.is_validator && self.find_peer(&peer.0).is_none() {
+            return Err(Reason::Forbidden.into());
+        }
+        stream.sender.set_class(TrafficClass::Reads);
+        let mut call = Call::<Query>::new(stream);
+        let request = call.receive_limited(MAX_REQUEST_LEN).await?;
+        // Only a message of the rounds is long, and the driver decodes that.
+        let decoded = (request.len() <= MAX_SMALL_MESSAGE_LEN).then(|| codec::decode(&request));
+        let reply = match decoded.transpose()? {
+            Some(Request::Deliver(_)) | None => {
+                let deliver =
+                    async || self.run_command(|done| Command::Deliver(peer.0, request, done)).await;
+                let _ = self.requests.run(peer, deliver).await;
+                call.finish();
+                return Ok(());
+            }
+            Some(Request::GetHead) => codec::encode(&self.get_position()),
+            Some(Request::GetUpdate(position, hash)) => self.encode_update(position, hash).await?,
+            Some(Request::GetInherited(term_start)) => self.encode_inherited(term_start).await?,
+        };
+        call.reply(&reply).await
+    }
+
+    /// Returns the driver's reply to the command that `create_command` makes.
+    pub(super) async fn run_command<T>(
+        &self,
+        create_command: impl FnOnce(oneshot::Sender<T>) -> Command,
+    ) -> Result<T, Reason> {
+        let (sender, receiver) = oneshot::channel();
+        // The channel closes only at shutdown.
+        self.commands.send(create_command(sender)).map_err(|_| Reason::LocalFailure)?;
+        receiver.await.map_err(|_| Reason::LocalFailure)
+    }
+
+    async fn encode_update(&self, position: Position, hash: Hash) -> Result<Bytes, Reason> {
+        let own_position = self.get_position();
+        let blocks = {
+            let recent_blocks = self.recent_blocks.lock();
+            let later =
+                recent_blocks.iter().skip_while(|block| block.block.header.parent_hash != hash);
+            Vec::from_iter(later.cloned())
+        };
+        let _permit = self.large_replies.acquire().await;
+        let update = if position >= own_position || !blocks.is_empty() {
+            Update::Blocks(blocks)
+        } else {
+            let snapshot = self.run_command(Command::CreateSnapshot).await?;
+            Update::Snapshot(snapshot.ok_or(Reason::NotSynced)?.into())
+        };
+        Ok(run_blocking(Pool::Short, move || codec::encode(&update)).await)
+    }
+
+    async fn encode_inherited(self: &Arc<Self>, term_start: Slot) -> Result<Bytes, Reason> {
+        let (_permit, this) = (self.large_replies.acquire().await, self.clone());
+        let list_entries = move || {
+            // The copy lets assurances proceed during the reads. It follows the head that it is used with.
+            let entries = this.read_state(|state| {
+                let holdings = this.get_view().holdings.lock().clone();
+                holdings.list_assurable(state, term_start, |entry| this.find_shard(entry))
+            });
+            entries.flatten().map(|entries| codec::encode(&entries))
+        };
+        run_blocking(Pool::Short, list_entries).await.ok_or(Reason::NotSynced)
+    }
+}

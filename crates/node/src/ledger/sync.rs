@@ -1,0 +1,132 @@
+//! Brings the head up to date.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use coreguard_ledger::{MAX_REPLY_LEN, Position, Request, Update};
+use coreguard_network::PeerDetails;
+use coreguard_protocol::{ChainView, Public, Reason, Validator, messages::MAX_SMALL_MESSAGE_LEN};
+use futures::{StreamExt, future::join3, stream};
+use rand::seq::{IteratorRandom, SliceRandom};
+use tokio::time::{Instant, sleep};
+
+use super::{Command, Ledger};
+use crate::request::RequestError;
+
+/// A claim of a later head is usually just ahead of the precommits that this validator is sent.
+const SYNC_DELAY: Duration = Duration::from_millis(100);
+const POLL_RETRY_DELAY: Duration = Duration::from_millis(250);
+const CONCURRENT_POLL_COUNT: usize = 32;
+/// How long a start waits for a head that fewer than a third claim. It matters only if more disks are
+/// lost than the ledger tolerates, and faulty validators can always cause it.
+const MINORITY_WAIT: Duration = Duration::from_secs(2);
+
+impl Ledger {
+    pub(super) async fn synchronize(self: Arc<Self>) {
+        // Faulty validators can claim later heads and then stall, so one task ignores who has claimed.
+        let mut rng = self.handles.peers.chain.create_rng("ledger claims");
+        let from_claimant = self.follow_claims(|| {
+            let key = std::mem::take(&mut *self.sync_peers.lock()).into_iter().choose(&mut rng)?;
+            self.find_peer(&key)
+        });
+        let mut rng = self.handles.peers.chain.create_rng("ledger peers");
+        let from_anyone = self.follow_claims(|| self.handles.peers.sample(&mut rng).next());
+        join3(self.confirm_head(), from_claimant, from_anyone).await;
+    }
+
+    /// Notes that `validators` have claimed a later head.
+    pub(super) fn request_sync(&self, validators: impl IntoIterator<Item = Public>) {
+        self.sync_peers.lock().extend(validators);
+        self.sync_signal.notify_one();
+    }
+
+    /// Fetches from one peer after each claim. The two callers take turns.
+    async fn follow_claims(&self, mut select_peer: impl FnMut() -> Option<PeerDetails>) {
+        loop {
+            self.sync_signal.notified().await;
+            let position = self.get_position();
+            sleep(SYNC_DELAY).await;
+            let Some(peer) = select_peer().filter(|_| self.get_position() == position) else {
+                continue;
+            };
+            if let Err(error) = self.fetch_update(&peer).await {
+                tracing::debug!(peer = %peer.id, %error, "cannot fetch the ledger's head");
+            }
+        }
+    }
+
+    async fn fetch_update(&self, peer: &PeerDetails) -> Result<(), RequestError> {
+        let head = self.read_state(|state| (state.header().get_position(), state.hash()));
+        let (position, hash) = head.unwrap_or_default();
+        let update: Update =
+            self.query_peer(peer, &Request::GetUpdate(position, hash), MAX_REPLY_LEN).await?;
+        self.run_command(|reply| Command::Import(update, reply)).await?.map_err(|error| {
+            tracing::debug!(peer = %peer.id, %error, "a peer sent an invalid block or snapshot");
+            Reason::Malformed.into()
+        })
+    }
+
+    /// Waits until this validator and enough others for a quorum have no later head than its own. One
+    /// of them has precommitted the last final block, so the head is at least that block's parent.
+    async fn confirm_head(&self) {
+        let (chain, endpoint) = (&self.handles.peers.chain, &self.handles.peers.endpoint);
+        let (parameters, mut rng) = (chain.parameters(), chain.create_rng("ledger poll"));
+        let (mut claims, mut deadline) = (BTreeMap::<Public, Position>::new(), None);
+        loop {
+            let slot = parameters.get_slot(chain.agreement.wait_for_steady_time().await);
+            let epoch = chain.get_latest_epoch(parameters.get_epoch_index(slot));
+            claims.insert(chain.own_key, Position::default());
+            claims.retain(|key, _| epoch.find_validator(key).is_some());
+            let count_reached = |claims: &BTreeMap<_, Position>| {
+                let position = self.get_position();
+                claims.values().filter(|&&claim| claim <= position).count()
+            };
+
+            let mut peers =
+                Vec::from_iter(epoch.roster().validators.iter().map(Validator::to_peer));
+            peers.retain(|peer| {
+                !claims.contains_key(&peer.id.0) && endpoint.get_peer_state(&peer.id).is_connected
+            });
+            peers.shuffle(&mut rng);
+            let polls = Vec::from_iter(peers.into_iter().map(|peer| self.poll_head(peer)));
+            let mut replies = stream::iter(polls).buffer_unordered(CONCURRENT_POLL_COUNT);
+            while count_reached(&claims) < parameters.quorum()
+                && let Some(reply) = replies.next().await
+            {
+                claims.extend(reply);
+            }
+            drop(replies);
+
+            let reached_count = count_reached(&claims);
+            if reached_count >= parameters.quorum() {
+                let deadline = *deadline.get_or_insert(Instant::now() + MINORITY_WAIT);
+                let mut holdings = self.get_view().holdings.lock();
+                if (reached_count == claims.len() || Instant::now() >= deadline)
+                    && self.read_state(|state| holdings.confirm_head(state)).is_some()
+                {
+                    // The channel closes only at shutdown.
+                    let _ = self.commands.send(Command::Wake);
+                    return;
+                }
+            }
+            let position = self.get_position();
+            let ahead = Vec::from_iter(
+                claims.iter().filter(|(_, claim)| **claim > position).map(|(key, _)| *key),
+            );
+            if !ahead.is_empty() {
+                self.request_sync(ahead);
+            }
+            sleep(POLL_RETRY_DELAY).await;
+        }
+    }
+
+    /// A validator of release 0.3.0 has no head.
+    async fn poll_head(&self, peer: PeerDetails) -> Option<(Public, Position)> {
+        match self.query_peer(&peer, &Request::GetHead, MAX_SMALL_MESSAGE_LEN).await {
+            Err(RequestError(refusal)) if refusal.reason == Reason::Unsupported => {
+                Some(Position::default())
+            }
+            reply => reply.ok(),
+        }
+        .map(|position| (peer.id.0, position))
+    }
+}
