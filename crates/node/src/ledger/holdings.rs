@@ -24,6 +24,7 @@ impl Ledger {
             if let Some(predecessor) = &predecessor {
                 let term_start = predecessor.as_ref().map_or(0, |tenure| tenure.end_slot);
                 self.get_view().holdings.lock().set_term_start(term_start);
+                *self.predecessor.lock() = predecessor.as_ref().map(|tenure| tenure.holder.ed25519);
             }
             while let Ok(true) = self.scan_store().await {}
             if let Some(predecessor) = predecessor.flatten()

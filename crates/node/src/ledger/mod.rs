@@ -92,6 +92,8 @@ pub struct Ledger {
     /// The last blocks, for peers that are slightly behind.
     recent_blocks: Mutex<VecDeque<Arc<CertifiedBlock>>>,
     round: AtomicU32,
+    /// It may have left the mesh before its head has settled its term, and then gets that head here.
+    predecessor: Mutex<Option<Public>>,
     /// The validators that have claimed a later head, and what wakes the tasks that fetch it.
     sync_peers: Mutex<BTreeSet<Public>>,
     sync_signal: Notify,
@@ -109,6 +111,7 @@ impl Ledger {
             commands,
             recent_blocks: Mutex::default(),
             round: AtomicU32::default(),
+            predecessor: Mutex::default(),
             sync_peers: Mutex::default(),
             sync_signal: Notify::new(),
             requests: PeerTurns::default(),

@@ -16,7 +16,10 @@ impl Ledger {
     /// Only validators are served. After a halt, the voters may be older than those of the mesh.
     pub async fn handle_request(self: &Arc<Self>, stream: &mut Stream) -> Result<(), RequestError> {
         let peer = stream.peer;
-        if !stream.is_validator && self.find_peer(&peer.0).is_none() {
+        if !stream.is_validator
+            && *self.predecessor.lock() != Some(peer.0)
+            && self.find_peer(&peer.0).is_none()
+        {
             return Err(Reason::Forbidden.into());
         }
         stream.sender.set_class(TrafficClass::Reads);
@@ -34,7 +37,10 @@ impl Ledger {
             }
             Some(Request::GetHead) => codec::encode(&self.get_position()),
             Some(Request::GetUpdate(position, hash)) => self.encode_update(position, hash).await?,
-            Some(Request::GetInherited(term_start)) => self.encode_inherited(term_start).await?,
+            Some(Request::GetInherited(term_start)) => self
+                .encode_inherited(term_start)
+                .await
+                .inspect_err(|_| self.request_sync([peer.0]))?,
         };
         call.reply(&reply).await
     }
