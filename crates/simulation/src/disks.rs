@@ -50,6 +50,8 @@ impl Cluster {
         self.kill([index]);
         self.hosts[usize::from(index)].disk = disk;
         self.observer.forget_assurances(index);
+        let (validator, parameters) = (self.get_host(index).validator, self.parameters());
+        self.observer.ledger.lock().record_disk_loss(validator, parameters);
     }
 
     /// Kills host `index` and gives it an empty disk.
