@@ -33,11 +33,11 @@ pub enum Pool {
 }
 
 /// Threads in [`Pool::Short`] mostly wait for the disk, so their count is independent of the CPUs.
-const SHORT_THREAD_COUNT: usize = 9;
+const SHORT_THREAD_COUNT: usize = 8;
 /// A validator refines and encodes on a [`PausablePool`]. It uses [`Pool::Long`] only to verify what
 /// its RPC server fetches.
 const VALIDATOR_LONG_THREAD_COUNT: usize = 1;
-/// A stalled disk blocks these and at most five other writers, which leaves two threads for reads.
+/// A stalled disk blocks these and at most four other writers, which leaves two threads for reads.
 const MAX_DURABLE_WRITE_COUNT: usize = 2;
 const BACKGROUND_THREAD_COUNT: usize = 2;
 /// It is added to that of a [`PausablePool`].

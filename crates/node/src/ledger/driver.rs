@@ -1,5 +1,5 @@
-//! The one task that owns the replica. Each step is a blocking job that handles all waiting input and
-//! syncs the log. The step's messages leave after it.
+//! The one task that owns the replica. Each step handles all waiting input in a blocking job. Its
+//! messages leave once its records are in the log.
 
 use std::{
     sync::{Arc, atomic::Ordering},
@@ -8,13 +8,13 @@ use std::{
 
 use bytes::Bytes;
 use coreguard_ledger::{
-    BlockError, Effects, Envelope, Host, MAX_REQUEST_LEN, Message, Recipient, Record, Replica,
-    Request, Snapshot, Update, VoterSecret,
+    BlockError, Effects, Host, MAX_REQUEST_LEN, Message, Recipient, Record, Replica, Request,
+    Snapshot, Update, VoterSecret,
 };
 use coreguard_network::{PeerDetails, TrafficClass};
 use coreguard_protocol::{ChainView, Public, Validator, codec, messages::kind};
 use coreguard_request::{Method, call_short, format::Raw};
-use coreguard_runtime::{Pool, run_blocking};
+use coreguard_runtime::{Pool, run_blocking, run_durable_write};
 use coreguard_store::CheckpointLog;
 use futures::{StreamExt, stream::FuturesUnordered};
 use rand::Rng;
@@ -58,9 +58,6 @@ pub struct Driver {
     is_log_behind: bool,
 }
 
-/// An encoded request, and its recipients.
-type Outgoing = (Bytes, Vec<PeerDetails>);
-
 impl Driver {
     pub async fn run(
         ledger: Arc<Ledger>,
@@ -77,15 +74,17 @@ impl Driver {
         };
         let mut commands = Vec::new();
         loop {
-            let (outgoing, next_time);
+            let (mut effects, next_time);
             let step = move || (driver.run_step(commands), driver);
-            ((outgoing, next_time), driver) = run_blocking(Pool::Short, step).await;
-            for (request, peers) in outgoing {
-                ledger
-                    .handles
-                    .supervisor
-                    .spawn("ledger message", deliver_request(ledger.clone(), request, peers));
+            ((effects, next_time), driver) = run_blocking(Pool::Short, step).await;
+            if effects.needs_checkpoint || !effects.records.is_empty() {
+                (driver, effects) = run_durable_write(move || {
+                    driver.write_log(&effects);
+                    (driver, effects)
+                })
+                .await;
             }
+            driver.publish_effects(effects);
             commands = Vec::new();
             let delay = next_time.saturating_sub(ledger.get_monotonic_time());
             let _ = timeout(delay, receiver.recv_many(&mut commands, MAX_COMMANDS_PER_STEP)).await;
@@ -105,16 +104,16 @@ impl Driver {
         Ok(Self { ledger, replica, log, is_log_behind: false })
     }
 
-    /// Returns the messages to send, and the monotonic time of the next step.
-    fn run_step(&mut self, commands: Vec<Command>) -> (Vec<Outgoing>, Duration) {
-        let ledger = self.ledger.clone();
+    /// Returns the effects, and the monotonic time of the next step.
+    fn run_step(&mut self, commands: Vec<Command>) -> (Effects, Duration) {
         commands.into_iter().for_each(|command| self.run_command(command));
-        let next_time = self.replica.advance(&*ledger);
-        ledger.round.store(self.replica.get_round(), Ordering::Relaxed);
+        let next_time = self.replica.advance(&*self.ledger);
+        (self.replica.take_effects(), next_time)
+    }
 
-        let Effects { records, needs_checkpoint, mut messages, sync_peers, blocks } =
-            self.replica.take_effects();
-        self.write_log(&records, needs_checkpoint);
+    fn publish_effects(&self, Effects { mut messages, sync_peers, blocks, .. }: Effects) {
+        let ledger = &self.ledger;
+        ledger.round.store(self.replica.get_round(), Ordering::Relaxed);
         if self.is_log_behind {
             messages.retain(|(_, envelope)| matches!(envelope.message, Message::Status(_)));
         }
@@ -137,10 +136,11 @@ impl Driver {
             }
             recent_blocks.push_back(block.block);
         }
-        let outgoing = messages
-            .into_iter()
-            .map(|(recipient, envelope)| self.address_message(recipient, envelope));
-        (outgoing.collect(), next_time)
+        for (recipient, envelope) in messages {
+            let request = codec::encode(&Request::Deliver(envelope));
+            let delivery = deliver_request(ledger.clone(), request, self.list_peers(recipient));
+            ledger.handles.supervisor.spawn("ledger message", delivery);
+        }
     }
 
     /// A reply that nobody awaits any more is discarded.
@@ -174,10 +174,7 @@ impl Driver {
         }
     }
 
-    fn write_log(&mut self, records: &[Record], needs_checkpoint: bool) {
-        if records.is_empty() && !needs_checkpoint {
-            return;
-        }
+    fn write_log(&mut self, Effects { records, needs_checkpoint, .. }: &Effects) {
         let encode = |records: &[Record]| Vec::from_iter(records.iter().map(codec::encode));
         let is_appended = !needs_checkpoint
             && !self.is_log_behind
@@ -196,17 +193,16 @@ impl Driver {
         self.is_log_behind = result.is_err();
     }
 
-    fn address_message(&self, recipient: Recipient, envelope: Envelope) -> Outgoing {
+    fn list_peers(&self, recipient: Recipient) -> Vec<PeerDetails> {
         let own_key = self.ledger.handles.peers.chain.own_key;
-        let peers = match recipient {
+        match recipient {
             Recipient::One(key) => self.ledger.find_peer(&key).into_iter().collect(),
             Recipient::All(voters) => {
                 let others =
                     voters.roster().validators.iter().filter(|voter| voter.ed25519 != own_key);
                 others.map(Validator::to_peer).collect()
             }
-        };
-        (codec::encode(&Request::Deliver(envelope)), peers)
+        }
     }
 }
 

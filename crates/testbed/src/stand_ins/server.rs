@@ -158,6 +158,8 @@ impl StandIns {
                 vec![encode(&NetworkTime { time_ms, floor_ms: time_ms })]
             }
             kind::GET_RETENTION_TIME => vec![encode(&Some(get_timestamp() / 1_000))],
+            // Stand-ins do not vote, so a sample has no ledger.
+            kind::LEDGER => bail!(Reason::Unsupported),
             kind::GET_PROCESS_INFO => {
                 vec![encode(&ProcessInfo { uptime_ms: 0, version: "stand-in".into() })]
             }
