@@ -19,6 +19,7 @@ use rustix::time::{ClockId, clock_gettime};
 
 const RECORDS_PER_SLOT: u64 = 340;
 const RETENTION_SLOTS: u32 = 403_200;
+const SCRUB_BYTES_PER_SLOT: usize = 48_000_000;
 
 #[derive(Parser)]
 struct Arguments {
@@ -54,6 +55,10 @@ enum Command {
         #[arg(long)]
         cold: bool,
     },
+    /// Deletes the index of the first store that `append` filled, and rebuilds it with a cold cache.
+    Rebuild,
+    /// Scrubs that store once, with a cold cache and in the steps of a validator.
+    Scrub,
 }
 
 /// Generates records whose content follows from their number.
@@ -213,6 +218,52 @@ fn run_read(arguments: &Arguments, samples: usize, is_cold: bool) -> Result<()> 
     Ok(())
 }
 
+/// Runs `operation` with a cold cache, and prints its rate and its reads.
+fn measure_scan(arguments: &Arguments, operation: impl FnOnce() -> Result<u64>) -> Result<()> {
+    evict_files(&arguments.directory)?;
+    let read_counters = || -> Result<_> {
+        Ok((read_process_counter("io", "syscr:")?, read_process_counter("io", "read_bytes:")?))
+    };
+    let ((start_read_count, start_bytes), start) = (read_counters()?, Instant::now());
+    let record_count = operation()?;
+    let (seconds, (read_count, byte_count)) = (start.elapsed().as_secs_f64(), read_counters()?);
+    ensure!(record_count == arguments.records, "the scan found {record_count} records");
+    println!(
+        "{seconds:.2} s, {:.0} records/s, per record {:.3} reads and {:.0} bytes from the disk",
+        record_count as f64 / seconds,
+        (read_count - start_read_count) / record_count as f64,
+        (byte_count - start_bytes) / record_count as f64,
+    );
+    Ok(())
+}
+
+fn run_rebuild(arguments: &Arguments) -> Result<()> {
+    for entry in fs::read_dir(arguments.directory.join("0/index"))? {
+        fs::remove_file(entry?.path())?;
+    }
+    measure_scan(arguments, || {
+        let start = Instant::now();
+        let store = open_store(&arguments.directory, 0)?;
+        println!("appends are possible after {:.2?}", start.elapsed());
+        Ok(store.get_stats().record_count)
+    })
+}
+
+fn run_scrub(arguments: &Arguments) -> Result<()> {
+    let store = open_store(&arguments.directory, 0)?;
+    measure_scan(arguments, || {
+        let mut record_count = 0;
+        loop {
+            let report = store.scrub(SCRUB_BYTES_PER_SLOT)?;
+            ensure!(report.damaged_count == 0, "the scrub found damage");
+            record_count += report.record_count;
+            if report.is_cycle_complete {
+                return Ok(record_count);
+            }
+        }
+    })
+}
+
 fn main() -> Result<()> {
     let arguments = Arguments::parse();
     match arguments.command {
@@ -220,5 +271,7 @@ fn main() -> Result<()> {
             run_append(&arguments, stores, threads, max_batch)
         }
         Command::Read { samples, cold } => run_read(&arguments, samples, cold),
+        Command::Rebuild => run_rebuild(&arguments),
+        Command::Scrub => run_scrub(&arguments),
     }
 }

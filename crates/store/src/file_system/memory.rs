@@ -55,6 +55,7 @@ struct Disk {
     sync_hook: Arc<dyn Fn() + Send + Sync>,
     operation_count: u64,
     discarded_bytes: u64,
+    read_count: u64,
     /// Handles that were opened before the latest crash fail.
     crash_count: u64,
     rng: ChaCha8Rng,
@@ -90,6 +91,7 @@ impl MemoryFileSystem {
             sync_hook: Arc::new(|| ()),
             operation_count: 0,
             discarded_bytes: 0,
+            read_count: 0,
             crash_count: 0,
             rng: ChaCha8Rng::seed_from_u64(seed),
         })))
@@ -182,6 +184,11 @@ impl MemoryFileSystem {
     /// Returns the number of mutating operations attempted so far, syncs included.
     pub fn get_operation_count(&self) -> u64 {
         self.0.lock().operation_count
+    }
+
+    /// Returns the number of reads attempted so far.
+    pub fn get_read_count(&self) -> u64 {
+        self.0.lock().read_count
     }
 
     /// Returns the total length of all ranges passed to [`File::discard_range`].
@@ -360,7 +367,8 @@ impl MemoryFile {
 
 impl File for MemoryFile {
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
-        self.access(|_, inode| {
+        self.access(|disk, inode| {
+            disk.read_count += 1;
             let start = offset as usize;
             inode
                 .check_readable(start..inode.data.len().min(start.saturating_add(buffer.len())))?;
