@@ -263,6 +263,7 @@ impl From<coreguard_store::Error> for RequestError {
         match error {
             Damaged { .. } | NoShard { .. } => Reason::NotFound.into(),
             Expired { .. } => Reason::Expired.into(),
+            IndexIncomplete => Reason::NotSynced.into(),
             SegmentOutOfRange { .. } => Reason::IndexOutOfRange.into(),
             Io { ref source, .. } if matches!(source.kind(), StorageFull | QuotaExceeded) => {
                 tracing::error!(%error, "the disk is full");

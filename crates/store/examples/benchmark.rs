@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use clap::Parser;
 use coreguard_store::{
-    Entry, Identity, Key, OsFileSystem, Record, ShardData, Store, StoreConfig, StoredRecord,
+    Entry, Identity, Key, OsFileSystem, Record, ShardData, Store, StoreConfig, StoredRecord, Tuning,
 };
 use itertools::Itertools;
 use rand::{Rng, RngCore, SeedableRng};
@@ -98,11 +98,14 @@ impl Workload {
     }
 }
 
-fn open_store(directory: &Path, index: usize) -> Result<Store> {
+fn build_config(directory: &Path, index: usize) -> StoreConfig {
     let identity = Identity { network_id: [0; 32], validator_key: [0; 32] };
     let directory = directory.join(index.to_string());
-    let config = StoreConfig { directory, identity, retention_slots: RETENTION_SLOTS };
-    Ok(Store::open(Arc::new(OsFileSystem), config)?)
+    StoreConfig { directory, identity, retention_slots: RETENTION_SLOTS }
+}
+
+fn open_store(directory: &Path, index: usize) -> Result<Store> {
+    Ok(Store::open(Arc::new(OsFileSystem), build_config(directory, index))?)
 }
 
 /// Returns the number after `name` in the file `/proc/self/{file}`.
@@ -243,8 +246,12 @@ fn run_rebuild(arguments: &Arguments) -> Result<()> {
     }
     measure_scan(arguments, || {
         let start = Instant::now();
-        let store = open_store(&arguments.directory, 0)?;
+        let config = build_config(&arguments.directory, 0);
+        let store = Store::open_without_rebuild(Arc::new(OsFileSystem), config, Tuning::default())?;
         println!("appends are possible after {:.2?}", start.elapsed());
+        while !store.is_indexed() {
+            store.rebuild_index()?;
+        }
         Ok(store.get_stats().record_count)
     })
 }

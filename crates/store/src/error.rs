@@ -36,6 +36,9 @@ pub enum Error {
     /// An index page is unreadable. The next `Store::maintain` rebuilds the file.
     #[error("page {page} of index file {path} is damaged; the file will be rebuilt")]
     DamagedIndex { path: PathBuf, page: u64 },
+    /// The answer may depend on records that `Store::rebuild_index` has yet to reach.
+    #[error("the index is being rebuilt from the sections")]
+    IndexIncomplete,
     /// A record is unreadable. `Store::take_damaged` reports it.
     #[error("the stored record of report 0x{} is damaged", encode(report_hash))]
     Damaged { report_hash: Hash },

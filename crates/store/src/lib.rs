@@ -20,6 +20,7 @@ mod index;
 #[cfg(feature = "fault-injection")]
 mod inspect;
 mod log;
+mod read_window;
 mod record;
 mod section_files;
 mod sections;

@@ -2,7 +2,7 @@
 
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::ops::Range;
+use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -12,11 +12,14 @@ use crate::aligned::{DIRECT_ALIGNMENT, get_misalignment};
 use crate::directory::{Directory, NamedFile, SECTIONS};
 use crate::frame::Salt;
 use crate::identity::{HEADER_LEN, Header};
+use crate::read_window::ReadWindow;
 use crate::section_files::{SectionFile, SectionFiles, examine_sections};
 use crate::{Error, Position, StoredRecord};
 
 const MAX_OPEN_FILES: usize = 32;
 const MARKER_SEARCH_LEN: usize = 64 << 10;
+/// One read of a scan covers the padding of a batch and the next head.
+const SCAN_READ_LEN: usize = 6 << 10;
 
 /// A section number (high 32 bits) and an offset in that section. Later records compare greater.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -145,6 +148,15 @@ impl Sections {
         self.table.read().range(numbers).map(|(&number, _)| number).collect()
     }
 
+    /// Returns whether `range` is not empty, and touches a retained section.
+    pub fn has_retained_part(&self, range: &Range<Location>) -> bool {
+        !range.is_empty() && !self.list_range(range).is_empty()
+    }
+
+    pub fn add_table(&self, table: &SectionTable) {
+        table.iter().for_each(|(&section, &totals)| self.add_totals(section, totals));
+    }
+
     pub fn add_totals(&self, section: u32, totals: SectionTotals) {
         self.table.write().entry(section).and_modify(|existing| existing.add(totals));
     }
@@ -200,7 +212,7 @@ impl Sections {
     }
 
     /// As [`Self::scan`], until `visit` returns false.
-    fn scan_while(
+    pub fn scan_while(
         &self,
         range: Range<Location>,
         mut visit: impl FnMut(StoredRecord) -> Result<bool, Error>,
@@ -208,37 +220,60 @@ impl Sections {
         for section in self.list_range(&range) {
             let file = self.get_file(section)?;
             let end = range.end.min(Location::new(section, file.get_len()?));
-            let mut location = range.start.max(Location::new(section, 0));
-            let (salt, has_read_failed) = (self.get_salt(location), Cell::new(false));
+            let start = range.start.max(Location::new(section, 0));
+            let window = ReadWindow::new(&file, NamedFile::read, SCAN_READ_LEN);
+            let has_read_failed = Cell::new(false);
             let read = |offset, len| {
-                file.read(offset, len).or_else(|_| {
+                window.read(offset, len).or_else(|_| {
                     has_read_failed.set(true);
                     self.directory.salvage_range(&file, offset, len)
                 })
             };
-            while location < end {
+            let skip_to = |offset| {
+                if has_read_failed.take() && offset > HEADER_LEN as u64 {
+                    self.partly_scanned.lock().insert(section);
+                }
+            };
+            let visit_record = |record| {
                 has_read_failed.set(false);
-                let next_offset = match StoredRecord::read_head_with(read, salt, location)? {
-                    Some(record) => {
-                        let record_end = record.get_blocks_range().end;
-                        if !visit(record)? {
-                            return Ok(());
-                        }
-                        record_end
-                    }
-                    None => {
-                        let offset = find_next_marker(read, salt, location.get_offset() + 1)?;
-                        if has_read_failed.get() && offset > HEADER_LEN as u64 {
-                            self.partly_scanned.lock().insert(section);
-                        }
-                        offset
-                    }
-                };
-                location = Location::new(section, next_offset);
+                Ok(if visit(record)? { ControlFlow::Continue(()) } else { ControlFlow::Break(()) })
+            };
+            let salt = self.get_salt(start);
+            if scan_section(read, salt, start..end, skip_to, visit_record)?.is_break() {
+                break;
             }
         }
         Ok(())
     }
+}
+
+/// Visits every record with an intact head that starts in `range`, which is in one section. `read`
+/// takes an offset and a length. `skip_to` gets the offset after each stretch without such a head.
+pub fn scan_section(
+    read: impl Fn(u64, usize) -> Result<Bytes, Error>,
+    salt: Salt,
+    Range { start: mut location, end }: Range<Location>,
+    skip_to: impl Fn(u64),
+    mut visit: impl FnMut(StoredRecord) -> Result<ControlFlow<()>, Error>,
+) -> Result<ControlFlow<()>, Error> {
+    while location < end {
+        let next_offset = match StoredRecord::read_head_with(&read, salt, location)? {
+            Some(record) => {
+                let record_end = record.get_blocks_range().end;
+                if visit(record)?.is_break() {
+                    return Ok(ControlFlow::Break(()));
+                }
+                record_end
+            }
+            None => {
+                let offset = find_next_marker(&read, salt, location.get_offset() + 1)?;
+                skip_to(offset);
+                offset
+            }
+        };
+        location = Location::new(location.get_section(), next_offset);
+    }
+    Ok(ControlFlow::Continue(()))
 }
 
 /// Returns the offset of the first frame marker from `offset` on, or `u64::MAX`.

@@ -35,7 +35,7 @@ pub struct Tuning {
     pub max_run_records: u64,
     /// The size at which a section is closed.
     pub section_bytes: u32,
-    /// The length from which a record is written and scrubbed without the page cache.
+    /// The length from which a record is written and verified without the page cache.
     pub direct_record_bytes: usize,
     /// The disk counts as failing while one write or sync has taken this long.
     pub max_write_duration: Duration,
@@ -141,7 +141,7 @@ pub struct ScrubReport {
     pub byte_count: u64,
     /// Records that failed a check.
     pub damaged_count: u64,
-    /// Whether the step reached the newest record. The next step starts at the oldest.
+    /// Whether the step reached the end of the last section. The next step starts at the first.
     pub is_cycle_complete: bool,
 }
 

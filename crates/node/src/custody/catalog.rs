@@ -13,6 +13,7 @@ use coreguard_protocol::{
     },
 };
 use coreguard_store::{Key, Position, ShardData, Store, StoredRecord, Summary};
+use parking_lot::Mutex;
 
 use super::record::{AssurableShard, VerifiedShard, decode_guarantee, decode_proof};
 use crate::request::RequestError;
@@ -20,13 +21,20 @@ use crate::request::RequestError;
 #[derive(Clone)]
 pub struct Catalog {
     pub(super) store: Arc<Store>,
+    /// The checkpoint of the closed slots, if only the rebuilt index can show whether entries are lost.
+    pub(super) unverified_checkpoint: Arc<Mutex<Option<Bytes>>>,
 }
 
 impl Catalog {
     /// Fails while the index lacks acknowledged records, whose absence must not become a statement.
     /// It does not block.
     pub fn check_index(&self) -> Result<(), Reason> {
-        self.store.is_recovered().then_some(()).ok_or(Reason::NotSynced)
+        (self.is_indexed() && self.store.is_recovered()).then_some(()).ok_or(Reason::NotSynced)
+    }
+
+    /// Returns false until a lost index is rebuilt and compared with its checkpoint. It does not block.
+    pub fn is_indexed(&self) -> bool {
+        self.store.is_indexed() && self.unverified_checkpoint.lock().is_none()
     }
 
     /// Returns whether the store can tell that it has no other record with `key` than those it finds.

@@ -117,6 +117,7 @@ impl Synchronizer {
         &self,
         anchors: Range<Slot>,
     ) -> Result<Vec<ListPosition>, RequestError> {
+        self.custody.catalog.check_index()?;
         let unverified = self.custody.seals.get_unverified_slots();
         if anchors.start.max(unverified.start) < anchors.end.min(unverified.end) {
             return Err(Reason::NotSynced.into());

@@ -42,9 +42,18 @@ impl DataDirectory {
     }
 }
 
+fn detect_loss(store: &Store, checkpoint: &[u8]) -> Result<bool, Error> {
+    let has_lost = store.has_lost_records(checkpoint)?;
+    if has_lost {
+        tracing::warn!("retained entries are missing from the sections; fetching them from peers");
+    }
+    Ok(has_lost)
+}
+
 impl Closure {
-    /// Returns the saved closure, as far as the entries of `store` support it.
-    pub fn recover(store: &Store) -> Result<Self, Error> {
+    /// Returns the saved closure, as far as the entries of `store` support it. If those are not indexed
+    /// yet, it also returns the checkpoint for [`Custody::verify_checkpoint`].
+    pub fn recover(store: &Store) -> Result<(Self, Option<Bytes>), Error> {
         let files = store.files();
         if let (Err(error @ Error::Io { .. }), Ok(None) | Err(_))
         | (Ok(None) | Err(_), Err(error @ Error::Io { .. })) =
@@ -59,7 +68,7 @@ impl Closure {
             load_state::<Checkpoint>(files, CHECKPOINT_STATE)
         else {
             save_unchecked_closed_end(files, 0..closure.closed_end);
-            return Ok(closure.require_sweep(0));
+            return Ok((closure.require_sweep(0), None));
         };
         save_unchecked_closed_end(files, closed_end..closure.closed_end);
         let checked = Self { closed_end, unsure, withdrawn, unswept_start };
@@ -74,12 +83,11 @@ impl Closure {
             Ok(None) => checked.reopen_slots(),
             Err(_) => checked,
         };
-        if !store.has_lost_records(&checkpoint)? {
-            return Ok(closure);
+        match detect_loss(store, &checkpoint) {
+            Err(Error::IndexIncomplete) => Ok((closure, Some(checkpoint))),
+            // Until the next save, the old checkpoint shows the loss to every start.
+            has_lost => Ok((if has_lost? { closure.reopen_slots() } else { closure }, None)),
         }
-        tracing::warn!("retained entries are missing from the sections; fetching them from peers");
-        // Until the next save, the old checkpoint shows the loss to every start.
-        Ok(closure.reopen_slots())
     }
 
     /// Makes the closure durable. It blocks on the disk.
@@ -156,13 +164,27 @@ impl Synchronizer {
 }
 
 impl Custody {
-    /// Returns whether a check that began with this process is in progress: the sweep of the slots that
-    /// no checkpoint covers, or the inheritance of an earlier takeover. A check that waits for peers
-    /// does not count, since a rolling upgrade restarts those only afterwards.
+    /// Completes [`Closure::recover`] after a rebuild of the index. It blocks on the disk.
+    pub(super) fn verify_checkpoint(&self) -> Result<(), RequestError> {
+        let checkpoint = self.catalog.unverified_checkpoint.lock().clone();
+        if let Some(checkpoint) = checkpoint
+            && detect_loss(&self.catalog.store, &checkpoint)?
+        {
+            self.seals.reopen()?;
+        }
+        *self.catalog.unverified_checkpoint.lock() = None;
+        Ok(())
+    }
+
+    /// Returns whether a check that began with this process is in progress: the rebuild of the index,
+    /// the sweep of the slots that no checkpoint covers, or the inheritance of an earlier takeover. A
+    /// check that waits for peers does not count, since a rolling upgrade restarts those only afterwards.
     pub fn is_checking_history(&self) -> bool {
         let is_sweeping =
             self.seals.get_closure().unswept_start.is_some() && !self.progress.is_check_blocked();
-        is_sweeping && !self.progress.are_seals_unavailable() || self.seals.is_resuming_takeover()
+        !self.catalog.is_indexed()
+            || is_sweeping && !self.progress.are_seals_unavailable()
+            || self.seals.is_resuming_takeover()
     }
 
     /// Returns, which stops the node, once the data directory is not the one that was opened. The

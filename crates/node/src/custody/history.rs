@@ -33,6 +33,7 @@ pub(super) const SWEEP_SAMPLE_SIZE: usize = 6;
 
 impl Synchronizer {
     pub(super) async fn follow_history(self: Arc<Self>) {
+        self.wait_for_index().await;
         let (interval, progress) = (self.get_round_interval(), &self.custody.progress);
         let mut rng = self.chain.create_rng("history");
         let (unsure_cursor, mut sweep_cursor) = (&AtomicU32::new(0), progress.saved_sweep_cursor);
@@ -192,6 +193,7 @@ impl Synchronizer {
     /// Precedes each advance of the progress, so that no slot is synced while a missing shard of it
     /// is uncounted.
     pub(super) async fn wait_for_inventory(&self) {
+        self.wait_for_index().await;
         while self.refresh_inventory().await.is_err() {
             sleep(self.chain.parameters().slot_duration()).await;
         }

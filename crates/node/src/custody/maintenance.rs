@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use coreguard_protocol::{Reason, Slot};
 use coreguard_runtime::{Pool, release_free_memory, run_blocking};
-use coreguard_store::{Key, Store, StoredRecord};
+use coreguard_store::{Error, Key, Store, StoredRecord};
 use rand::Rng;
 use tokio::time::sleep;
 
@@ -35,6 +35,10 @@ impl Catalog {
 
 impl Synchronizer {
     pub(super) async fn maintain_store(self: Arc<Self>) {
+        tokio::join!(biased; self.rebuild_index(), self.run_maintenance_rounds());
+    }
+
+    async fn run_maintenance_rounds(&self) {
         let slot_duration = self.chain.parameters().slot_duration();
         sleep(slot_duration.mul_f64(self.chain.create_rng("maintenance").random())).await;
         for round in 1u64.. {
@@ -56,6 +60,9 @@ impl Synchronizer {
 }
 
 fn maintain(store: &Store, chain: &Chain, expired_anchor_end: Slot, is_save_due: bool) {
+    if !store.is_indexed() {
+        return log_errors([chain.save_running_time(store.files()), store.maintain()]);
+    }
     let max_scrub_bytes =
         chain.parameters().slot_duration().as_secs_f64() * MAX_SCRUB_BYTES_PER_SECOND;
     let scrub_bytes =
@@ -82,6 +89,10 @@ fn maintain(store: &Store, chain: &Chain, expired_anchor_end: Slot, is_save_due:
     if is_save_due || damaged_count > 0 {
         results.push(store.save_scrub_state());
     }
+    log_errors(results);
+}
+
+fn log_errors(results: impl IntoIterator<Item = Result<(), Error>>) {
     for error in results.into_iter().filter_map(Result::err) {
         tracing::error!(%error, "store maintenance failed");
     }

@@ -7,6 +7,8 @@
 //! | `catalog` | Looks records up, and `record` defines what they hold |
 //! | `seals` | States what is held of each anchor slot, and how far that is final, with a cache of `digests` |
 //! | `checkpoint` | Reopens those slots if the store has lost entries |
+//! | `index_rebuild` | Rebuilds a lost index in the background |
+//! | `saved_scan` | Lets a start resume a scan of the stored reports |
 //! | `cache` | Keeps the whole data of packages that this validator signed |
 //! | `synchronizer` | Runs the tasks that compare the store with those of peers, and mend it |
 //! | `retirement` | Decides whether this validator may stop after its replacement |
@@ -24,6 +26,7 @@ mod divergence;
 mod entries;
 mod handover;
 mod history;
+mod index_rebuild;
 mod ingest;
 mod inheritance;
 mod inventory;
@@ -43,6 +46,7 @@ mod retirement;
 mod revalidation;
 mod revision;
 mod root_repair;
+mod saved_scan;
 mod seals;
 mod synchronizer;
 mod throughput;
@@ -51,13 +55,14 @@ mod verifier;
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
+use bytes::Bytes;
 use coreguard_coding::Exports;
 use coreguard_protocol::{
     SegmentTreeRoot, Tenure, VerifiedGuarantee, WorkPackageHash,
     messages::{GuaranteeKey, ListPosition},
 };
 use coreguard_recovery::{LocalSource, RefinedPackage};
-use coreguard_store::{FileSystem, SigningLog, StateFiles, Store, StoreConfig};
+use coreguard_store::{FileSystem, SigningLog, StateFiles, Store, StoreConfig, Tuning};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
@@ -82,6 +87,7 @@ pub struct DataDirectory {
     store: Arc<Store>,
     progress: SyncProgress,
     closure: Closure,
+    unverified_checkpoint: Option<Bytes>,
 }
 
 impl DataDirectory {
@@ -90,16 +96,16 @@ impl DataDirectory {
         file_system: Arc<dyn FileSystem>,
         config: StoreConfig,
     ) -> Result<Self, coreguard_store::Error> {
-        let store = Arc::new(Store::open(file_system, config)?);
+        let store = Arc::new(Store::open_without_rebuild(file_system, config, Tuning::default())?);
         let (files, signing_log) = (store.files().clone(), store.signing_log().clone());
-        let closure = Closure::recover(&store)?;
-        let progress =
-            SyncProgress::load(&files, closure.unswept_start.unwrap_or(closure.closed_end));
-        Ok(Self { progress, closure, files, signing_log, store })
+        let (closure, unverified_checkpoint) = Closure::recover(&store)?;
+        let settled_end = closure.unswept_start.unwrap_or(closure.closed_end);
+        let progress = SyncProgress::load(&files, if store.is_indexed() { settled_end } else { 0 });
+        Ok(Self { progress, closure, unverified_checkpoint, files, signing_log, store })
     }
 
     pub fn has_records(&self) -> bool {
-        !self.store.get_anchor_slots().is_empty()
+        !self.store.get_anchor_slots().is_empty() || !self.store.is_indexed()
     }
 }
 
@@ -119,14 +125,15 @@ pub struct Custody {
 
 impl Custody {
     pub fn start(
-        DataDirectory { store, progress, closure, .. }: DataDirectory,
+        DataDirectory { store, progress, closure, unverified_checkpoint, .. }: DataDirectory,
         cache_bytes: usize,
         chain: Arc<Chain>,
         load: Arc<LoadMonitor>,
         events: EventSender,
         supervisor: &Supervisor,
     ) -> Arc<Self> {
-        let catalog = Catalog { store };
+        let catalog =
+            Catalog { store, unverified_checkpoint: Arc::new(unverified_checkpoint.into()) };
         let seals = Arc::new(Seals::new(chain.clone(), catalog.clone(), closure));
         let this = Arc::new(Self {
             ingest: Ingest::start(

@@ -69,7 +69,7 @@ impl SkippedSlots {
     }
 }
 
-fn get_first_undecided(closure: &Closure) -> Slot {
+pub(super) fn get_first_undecided(closure: &Closure) -> Slot {
     let first_unsure = closure.unsure.first().map(|position| position.anchor_slot);
     first_unsure.into_iter().chain(closure.unswept_start).fold(closure.closed_end, Slot::min)
 }

@@ -7,15 +7,22 @@
 use std::{collections::BTreeMap, mem, ops::Range, sync::Arc};
 
 use coreguard_network::TrafficClass;
-use coreguard_protocol::{Package, Parameters, Reason, Slot, VerifiedGuarantee, WorkPackageHash};
+use coreguard_protocol::{
+    Package, Parameters, Reason, Slot, ValIndex, VerifiedGuarantee, WorkPackageHash,
+};
 use coreguard_recovery::{FetchOptions, Source};
 use coreguard_runtime::{Pool, run_blocking};
 use coreguard_store::Key;
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
+use rangemap::RangeSet;
 use tokio::time::{sleep, timeout};
 
-use super::{Catalog, Synchronizer, record::decode_guarantee};
+use super::{
+    Catalog, Synchronizer,
+    record::decode_guarantee,
+    saved_scan::{SAVE_INTERVAL_SLOTS, SavedScan},
+};
 use crate::{
     request::RequestError,
     timing::{PEER_REQUEST_TIMEOUT, REPAIR_TIMEOUT},
@@ -33,6 +40,8 @@ const MAX_ATTEMPT_COUNT: u32 = 16;
 pub(super) const CORE_SLOTS_PER_SEARCH_STEP: Slot = 512;
 /// The delay of deletion adds at most one part in this many to disk use.
 const MAX_DELAY_DIVISOR: Slot = 32;
+/// Its basis is this validator's index, and the number of chunks of its saved parents.
+const SAVED_SEARCH: SavedScan<(Option<ValIndex>, u64)> = SavedScan::new("parent-search");
 
 /// Returns the slots for which an expired parent stays, so that a child from its last slot can arrive
 /// and cause a fetch.
@@ -53,7 +62,9 @@ pub struct NamedParents {
     /// The anchor slot of each parent's newest child.
     child_anchor_slots: Mutex<BTreeMap<WorkPackageHash, Slot>>,
     /// The anchor slots of the reports whose parents must be read from the store.
-    unsearched_anchors: Mutex<Range<Slot>>,
+    unsearched_anchors: Mutex<RangeSet<Slot>>,
+    /// The number of each anchor slot's parents that wait for a fetch, or are being fetched.
+    pending_counts: Mutex<BTreeMap<Slot, usize>>,
 }
 
 impl NamedParents {
@@ -65,27 +76,39 @@ impl NamedParents {
                 let slot = slots.entry(hash).or_default();
                 *slot = anchor_slot.max(*slot);
             } else {
-                self.add_unsearched(anchor_slot..anchor_slot.saturating_add(1));
+                self.unsearched_anchors.lock().insert(to_range(anchor_slot));
             }
         }
-    }
-
-    fn add_unsearched(&self, anchors: Range<Slot>) {
-        let mut unsearched = self.unsearched_anchors.lock();
-        *unsearched = match unsearched.is_empty() {
-            true => anchors,
-            false => unsearched.start.min(anchors.start)..unsearched.end.max(anchors.end),
-        };
     }
 
     /// Removes up to `slot_count` of the newest unsearched slots, if there is capacity for their parents.
     fn take_unsearched(&self, slot_count: Slot) -> Option<Range<Slot>> {
         let has_capacity = self.child_anchor_slots.lock().len() < MAX_PENDING_COUNT / 2;
         let mut unsearched = self.unsearched_anchors.lock();
-        let start = unsearched.end.saturating_sub(slot_count).max(unsearched.start);
-        (has_capacity && !unsearched.is_empty())
-            .then(|| start..mem::replace(&mut unsearched.end, start))
+        let &Range { start, end } = unsearched.last().filter(|_| has_capacity)?;
+        let anchors = end.saturating_sub(slot_count).max(start)..end;
+        unsearched.remove(anchors.clone());
+        Some(anchors)
     }
+
+    fn remove_pending(&self, parent: PendingParent) {
+        let mut counts = self.pending_counts.lock();
+        if let Some(count) = counts.remove(&parent.child_anchor_slot).filter(|&count| count > 1) {
+            counts.insert(parent.child_anchor_slot, count - 1);
+        }
+    }
+
+    /// Returns the anchor slots of the children whose parents may not be kept yet.
+    fn list_unfinished_slots(&self) -> RangeSet<Slot> {
+        let mut slots = self.unsearched_anchors.lock().clone();
+        slots.extend(self.child_anchor_slots.lock().values().copied().map(to_range));
+        slots.extend(self.pending_counts.lock().keys().copied().map(to_range));
+        slots
+    }
+}
+
+fn to_range(slot: Slot) -> Range<Slot> {
+    slot..slot.saturating_add(1)
 }
 
 #[derive(Clone, Copy)]
@@ -137,28 +160,58 @@ impl Catalog {
 
 impl Synchronizer {
     pub(super) async fn keep_parents(self: Arc<Self>) {
+        self.wait_for_index().await;
         tokio::join!(biased; self.search_children(), self.fetch_parents());
     }
 
     /// Finds the parents that an earlier process, or a backfill beyond `MAX_PENDING_COUNT`, has dropped.
     async fn search_children(&self) {
         let (parents, parameters) = (&self.custody.ingest.parents, self.chain.parameters());
-        parents.add_unsearched(self.custody.catalog.store.get_anchor_slots());
+        let (store, own_index) = (&self.custody.catalog.store, self.chain.get_own_index());
+        let chunk_count = store.parent_packages().count_saved_chunks();
+        let is_valid =
+            move |(index, saved_count)| index == own_index && chunk_count >= Some(saved_count);
+        let unsearched = SAVED_SEARCH.load_slots(store, is_valid).await;
+        // A new search replaces the saved one at once, before fetches restore the chunk count.
+        let first_step = Slot::from(unsearched.is_empty());
+        parents.unsearched_anchors.lock().extend(unsearched);
         let step_slots = CORE_SLOTS_PER_SEARCH_STEP.div_ceil(parameters.core_count().into());
-        loop {
+        for step in first_step.. {
+            if step % (2 * SAVE_INTERVAL_SLOTS) == 0 {
+                self.save_search(own_index).await;
+            }
             if let Some(anchors) = parents.take_unsearched(step_slots) {
+                let step_anchors = anchors.clone();
                 let custody = self.custody.clone();
                 // Repair adds the parents of the unreadable reports.
                 let search = move || {
                     let add_child = |child| custody.ingest.parents.add_child(&child);
-                    custody.catalog.visit_readable_reports(anchors, add_child)
+                    custody.catalog.visit_readable_reports(step_anchors, add_child)
                 };
                 if let Err(error) = run_blocking(Pool::Background, search).await {
                     tracing::debug!(%error, "cannot search the stored reports for parents");
+                    parents.unsearched_anchors.lock().insert(anchors);
                 }
             }
             sleep(parameters.slot_duration() / 2).await;
         }
+    }
+
+    /// `own_index` is that of the start: this validator has kept no parent of any other index.
+    async fn save_search(&self, own_index: Option<ValIndex>) {
+        // Ingest names a report's parents before its slot closes, so the closure is read first.
+        let growing_slots = self.custody.get_growing_slots();
+        let mut slots = self.custody.ingest.parents.list_unfinished_slots();
+        slots.insert(growing_slots);
+        let store = self.custody.catalog.store.clone();
+        let save = move || {
+            store.parent_packages().save_packages()?;
+            // After damage, the next start searches all slots.
+            let chunk_count = store.parent_packages().count_saved_chunks().unwrap_or(u64::MAX);
+            SAVED_SEARCH.save_slots(&store, (own_index, chunk_count), &slots)
+        };
+        // A failure only makes the next start repeat some slots.
+        let _ = run_blocking(Pool::Background, save).await;
     }
 
     async fn fetch_parents(&self) {
@@ -177,8 +230,9 @@ impl Synchronizer {
                     let due_slot = slot.saturating_add(1 << parent.attempt_count);
                     pending.push(PendingParent { attempt_count, due_slot, ..parent });
                 }
+                Ok(Some((parent, _))) => self.custody.ingest.parents.remove_pending(parent),
                 Ok(None) => sleep(poll_interval).await,
-                _ => {}
+                Err(_elapsed) => {}
             }
         }
     }
@@ -194,14 +248,17 @@ impl Synchronizer {
         {
             return;
         }
-        let named = mem::take(&mut *self.custody.ingest.parents.child_anchor_slots.lock());
+        let parents = &self.custody.ingest.parents;
+        let named = mem::take(&mut *parents.child_anchor_slots.lock());
         pending.extend(named.into_iter().filter_map(|(hash, child_anchor_slot)| {
             let holders = self.chain.parameters().list_parent_holders(hash);
             let rank = holders.iter().position(|&index| index == own_index)?;
+            *parents.pending_counts.lock().entry(child_anchor_slot).or_default() += 1;
             Some(PendingParent { hash, child_anchor_slot, rank, attempt_count: 0, due_slot: slot })
         }));
         pending.sort_by_key(|parent| parent.attempt_count);
-        pending.truncate(2 * MAX_PENDING_COUNT);
+        let kept_count = pending.len().min(2 * MAX_PENDING_COUNT);
+        pending.drain(kept_count..).for_each(|parent| parents.remove_pending(parent));
     }
 
     async fn keep_parent(&self, parent: PendingParent) -> Result<(), RequestError> {

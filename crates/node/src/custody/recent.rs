@@ -48,6 +48,7 @@ impl Synchronizer {
         self.retry(|| self.compare_listings(first_slot..Slot::MAX)).await;
         progress.set_caught_up();
         tracing::info!(slot, "synced with peers");
+        self.wait_for_index().await;
         let mut recent = 0..0;
         loop {
             recent = self.retry(|| self.extend_recent(recent.clone())).await;
@@ -200,7 +201,8 @@ impl Synchronizer {
         &self,
         mut positions: Vec<ListPosition>,
     ) -> Result<Vec<ListPosition>, RequestError> {
-        if positions.is_empty() {
+        // Without an index all count as absent, which costs only a duplicate.
+        if positions.is_empty() || !self.custody.catalog.is_indexed() {
             return Ok(positions);
         }
         let catalog = self.custody.catalog.clone();

@@ -1,6 +1,7 @@
 //! Finds the guarantees that were stored under a replaced schedule record, and replaces each by a
 //! peer's valid guarantee of the same report. Lookups omit the invalid ones of withdrawn reports.
-//! Records change only between processes, so each process verifies a valid guarantee once.
+//! Records change only between processes, so a valid guarantee is verified again only by a
+//! process with other records.
 //!
 //! A failed verification must withdraw nothing: the local record may be the false one, and the report
 //! may have a certificate. See `journal/bug-repaired-split-stops-listing.md`.
@@ -8,10 +9,14 @@
 use std::{collections::BTreeSet, ops::Range, sync::Arc};
 
 use coreguard_network::TrafficClass;
-use coreguard_protocol::{GuaranteeError, Reason, Slot, VerifiedGuarantee, messages::ListPosition};
+use coreguard_protocol::{
+    EpochIndex, GuaranteeError, Reason, Schedule, Slot, VerifiedGuarantee, codec,
+    messages::ListPosition,
+};
 use coreguard_runtime::{Backoff, Pool, run_blocking};
 use futures::future::join3;
 use rand_chacha::ChaCha8Rng;
+use rangemap::RangeSet;
 use tokio::time::{Instant, sleep};
 
 use super::{
@@ -20,6 +25,7 @@ use super::{
     catalog::to_list_position,
     decode_guarantee,
     record::build_record,
+    saved_scan::{SAVE_INTERVAL_SLOTS, SavedScan},
 };
 use crate::request::RequestError;
 
@@ -28,6 +34,14 @@ const PEER_SAMPLE_SIZE: usize = 8;
 /// Many reports have no valid guarantee, so the delay between attempts doubles up to this many round
 /// intervals.
 const MAX_RETRY_INTERVAL_COUNT: u32 = 8;
+/// Its basis is the end of the schedule, and [`hash_records`] up to there.
+const SAVED_SCAN: SavedScan<(EpochIndex, [u8; 32])> = SavedScan::new("revalidation");
+
+fn hash_records(schedule: &Schedule, end_epoch: EpochIndex) -> [u8; 32] {
+    let mut deltas = schedule.get_deltas(0);
+    deltas.retain(|delta| delta.end_epoch() <= end_epoch);
+    blake3::hash(&codec::encode(&deltas)).into()
+}
 
 impl Custody {
     /// Returns whether the report at `position` is withdrawn, and its stored guarantee is invalid.
@@ -64,7 +78,7 @@ impl Synchronizer {
         // Earlier processes stored no report outside these anchor slots.
         let anchors = self.custody.catalog.store.get_anchor_slots();
         let check_withdrawn = self.check_withdrawn(anchors.end);
-        join3(check_withdrawn, self.scan_guarantees(anchors), self.replace_invalid()).await;
+        join3(check_withdrawn, self.scan_guarantees(), self.replace_invalid()).await;
     }
 
     /// Verifies each withdrawn report before `anchor_end`, without waiting for the scan to reach it.
@@ -95,21 +109,52 @@ impl Synchronizer {
         Ok(())
     }
 
-    /// Verifies the reports of `anchors`, newest first, because a validator uses a record until the
-    /// restart that replaces it. Each start pays for this, so a valid page is followed by a pause.
-    async fn scan_guarantees(&self, mut anchors: Range<Slot>) {
-        loop {
-            anchors.start = anchors.start.max(self.chain.get_deletable_anchor_end());
-            if anchors.is_empty() {
-                return;
+    /// Verifies the reports that no process with these records has found valid. The newest go first,
+    /// because a validator uses a record until the restart that replaces it.
+    async fn scan_guarantees(&self) {
+        let (store, chain) = (&self.custody.catalog.store, self.chain.clone());
+        let is_valid = move |(end_epoch, hash)| hash == hash_records(&chain.schedule, end_epoch);
+        let mut unscanned = SAVED_SCAN.load_slots(store, is_valid).await;
+        // A page with an invalid guarantee stays among the saved slots.
+        let mut unverified = unscanned.clone();
+        // A new scan replaces the saved one at once.
+        for round in Slot::from(unscanned.is_empty()).. {
+            if round % SAVE_INTERVAL_SLOTS == 0 {
+                self.save_unverified_slots(unverified.clone()).await;
             }
-            match self.scan_last_page(&mut anchors).await {
-                Ok(true) => continue,
-                Ok(false) => {}
-                Err(error) => tracing::debug!(%error, "cannot verify the stored guarantees"),
+            // Only an invalid page is followed by another at once.
+            while let Some(mut anchors) = unscanned.last().cloned() {
+                anchors.start = anchors.start.max(self.chain.get_deletable_anchor_end());
+                let end = anchors.end;
+                if anchors.is_empty() {
+                    unscanned.clear();
+                    break;
+                }
+                match self.scan_last_page(&mut anchors).await {
+                    Ok(has_invalid) => {
+                        unscanned.remove(anchors.end..end);
+                        if has_invalid {
+                            continue;
+                        }
+                        unverified.remove(anchors.end..end);
+                    }
+                    Err(error) => tracing::debug!(%error, "cannot verify the stored guarantees"),
+                }
+                break;
             }
             sleep(self.chain.parameters().slot_duration()).await;
         }
+    }
+
+    async fn save_unverified_slots(&self, mut slots: RangeSet<Slot>) {
+        slots.insert(self.custody.get_growing_slots());
+        let (store, schedule) = (self.custody.catalog.store.clone(), self.chain.schedule.clone());
+        let save = move || {
+            let end_epoch = schedule.end_epoch();
+            SAVED_SCAN.save_slots(&store, (end_epoch, hash_records(&schedule, end_epoch)), &slots)
+        };
+        // A failure only makes the next start repeat some slots.
+        let _ = run_blocking(Pool::Background, save).await;
     }
 
     /// Verifies the last slots of `anchors` and removes them. Returns whether any report was invalid.
@@ -243,7 +288,8 @@ mod tests {
         }));
         store.append(&records).unwrap();
 
-        let (mut anchors, catalog) = (store.get_anchor_slots(), Catalog { store });
+        let (mut anchors, catalog) =
+            (store.get_anchor_slots(), Catalog { store, unverified_checkpoint: Arc::default() });
         let mut pages = Vec::new();
         while !anchors.is_empty() {
             let (start, page) = catalog.list_last_page(anchors.clone()).unwrap();

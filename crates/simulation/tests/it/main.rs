@@ -37,6 +37,7 @@ mod replaced_validators;
 mod restores;
 mod retention;
 mod retired_rosters;
+mod scans;
 mod schedule;
 mod schedule_conflicts;
 mod shard_relays;

@@ -33,6 +33,7 @@ type PackageKey = (Hash, u16, u32);
 
 struct RootsFile {
     table: Table<ROW_LEN>,
+    pages: Arc<PageFile>,
     row_count: u64,
 }
 
@@ -91,7 +92,13 @@ impl ExpiredRoots {
         result.and_then(|()| self.write_unsaved_rows())
     }
 
-    pub(super) fn write_unsaved_rows(&self) -> Result<(), Error> {
+    /// Writes the rows of [`Self::add_values`].
+    pub(super) fn save_values(&self) -> Result<(), Error> {
+        let _writing = self.saved_counts.lock();
+        self.write_unsaved_rows()
+    }
+
+    fn write_unsaved_rows(&self) -> Result<(), Error> {
         let unsaved_rows = self.unsaved_rows.lock().clone();
         let mut result = Ok(());
         for (name, rows) in unsaved_rows {
@@ -146,6 +153,12 @@ impl ExpiredRoots {
             }
         }
         Ok(())
+    }
+
+    /// Returns the rows of the readable files, or `None` if a read has found damage.
+    pub(super) fn count_saved_rows(&self) -> Option<u64> {
+        let files = self.files.lock();
+        files.values().map(|file| (!file.pages.is_damaged()).then_some(file.row_count)).sum()
     }
 
     /// Adds a row for `key` and each of `values` to the file of `anchor_slot`. It does no I/O.
@@ -292,9 +305,9 @@ impl ExpiredRoots {
         if footer != self.encode_footer(name, row_count) {
             return Err(Error::DamagedFile { path: file.path });
         }
-        let table =
-            Table::open(Arc::new(PageFile::new(file, self.compute_seed(name))), 0, row_count)?;
-        self.files.lock().insert(name.into(), Arc::new(RootsFile { table, row_count }));
+        let pages = Arc::new(PageFile::new(file, self.compute_seed(name)));
+        let table = Table::open(pages.clone(), 0, row_count)?;
+        self.files.lock().insert(name.into(), Arc::new(RootsFile { table, pages, row_count }));
         Ok(())
     }
 

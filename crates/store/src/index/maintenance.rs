@@ -1,4 +1,4 @@
-//! Loading, flushing, merging, rebuilding and expiring runs.
+//! Loading, flushing, merging and expiring runs.
 //!
 //! There is no manifest. A run's name is its range, a new run is durable before those that it
 //! replaces are removed, and any range that no run covers is scanned again.
@@ -10,7 +10,6 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use itertools::Itertools;
-use parking_lot::{Mutex, RwLock};
 
 use super::Index;
 use super::memtable::Memtable;
@@ -23,11 +22,11 @@ use crate::{Error, Tuning};
 /// A run is merged with the newer runs once together they are this many times its size.
 const MERGE_RATIO: u64 = 3;
 /// At this multiple of the flush threshold, an append flushes instead of waiting for `maintain`.
-const BACKLOG_FACTOR: usize = 4;
+pub(super) const BACKLOG_FACTOR: usize = 4;
 
 /// Returns the indices of the oldest runs that are due for a merge. A provisional run stays small,
 /// because each start rebuilds it.
-fn select_merge(runs: &[Arc<Run>], max_run_records: u64) -> Option<Range<usize>> {
+pub(super) fn select_merge(runs: &[Arc<Run>], max_run_records: u64) -> Option<Range<usize>> {
     let get_size = |run: &Run| run.footer.record_count.max(1);
     (0..runs.len()).find_map(|start| {
         let totals =
@@ -40,25 +39,23 @@ fn select_merge(runs: &[Arc<Run>], max_run_records: u64) -> Option<Range<usize>>
     })
 }
 
-fn count_records_in_memory(runs: &[Arc<Run>]) -> u64 {
-    runs.iter().filter(|run| run.medium == Medium::Memory).map(|run| run.footer.record_count).sum()
-}
-
 impl Index {
-    /// Loads the runs and rebuilds those that are missing. [`Self::replay`] must follow.
+    /// Loads the runs, and notes the gaps between them. [`Self::replay`] must follow.
     pub fn open(sections: Arc<Sections>, mut tuning: Tuning) -> Result<Self, Error> {
         // All validators store the same records. Varying the threshold by 25% either way keeps
         // them from flushing and merging in the same slot.
         let mean = tuning.flush_records.max(1);
         tuning.flush_records = mean - mean / 4 + sections.salt.0 as usize % (mean / 2 + 1);
-        let (flush_lock, merge_lock) = (Mutex::new(()), Mutex::new(()));
-        let index = Self { sections, tuning, state: RwLock::default(), flush_lock, merge_lock };
+        let (state, flush_lock, merge_lock, scanned_rows) = Default::default();
+        let mut index = Self { sections, tuning, state, flush_lock, merge_lock, scanned_rows };
 
         for run in index.load_runs()? {
-            let rebuilt = index.rebuild_range(index.get_end()..run.range.start)?;
-            let mut state = index.state.write();
+            let state = index.state.get_mut();
+            let gap = state.memtable.range.end..run.range.start;
+            state.gaps.extend(index.sections.has_retained_part(&gap).then_some(gap));
+            index.sections.add_table(&run.footer.sections);
             state.memtable = Memtable::new(run.range.end);
-            Arc::make_mut(&mut state.runs).extend(rebuilt.into_iter().chain([Arc::new(run)]));
+            Arc::make_mut(&mut state.runs).push(Arc::new(run));
         }
         Ok(index)
     }
@@ -97,77 +94,6 @@ impl Index {
         Ok(runs)
     }
 
-    /// Indexes the records from the last run up to `end`, and computes the section totals.
-    pub fn replay(&mut self, end: Location) -> Result<(), Error> {
-        let (runs, memtable) = self.index_range(self.get_end()..end)?;
-        let state = self.state.get_mut();
-        Arc::make_mut(&mut state.runs).extend(runs);
-        let tables = state.runs.iter().map(|run| &run.footer.sections).chain([&memtable.sections]);
-        for (&section, &totals) in tables.flatten() {
-            self.sections.add_totals(section, totals);
-        }
-        state.memtable = memtable;
-        Ok(())
-    }
-
-    /// Scans `range` in bounded memory, and returns the runs written and the remaining rows.
-    fn index_range(&self, range: Range<Location>) -> Result<(Vec<Arc<Run>>, Memtable), Error> {
-        let (mut runs, mut memtable) = (Vec::new(), Memtable::new(range.start));
-        self.sections.scan(range, |record| {
-            // The limit exceeds any normal backlog, so an ordinary start needs no free space.
-            if memtable.slots.len() >= 2 * BACKLOG_FACTOR * self.tuning.flush_records {
-                self.push_rebuilt_run(&mut runs, &memtable)?;
-                memtable = Memtable::new(memtable.range.end);
-                while let Some(indices) = select_merge(&runs, self.tuning.max_run_records) {
-                    // The disk may refuse it. `maintain` retries the merge, and returns its error.
-                    let Ok(merged) = Run::write_merged(&self.sections, &runs[indices.clone()])
-                    else {
-                        break;
-                    };
-                    self.remove_files(&runs.splice(indices, [Arc::new(merged)]).collect_vec())?;
-                }
-            }
-            memtable.insert(&self.sections, &record);
-            let (section, end) = (record.location.get_section(), record.get_blocks_range().end);
-            if record.shard_index().is_some() && !self.sections.reaches_offset(section, end) {
-                let position = (record.entry.anchor_slot, record.entry.report_hash);
-                self.sections.truncated_records.lock().push((record.location, position));
-            }
-            Ok(())
-        })?;
-        Ok((runs, memtable))
-    }
-
-    /// Writes runs that cover `range` from the sections.
-    fn rebuild_range(&self, range: Range<Location>) -> Result<Vec<Arc<Run>>, Error> {
-        if range.is_empty() || self.sections.list_range(&range).is_empty() {
-            return Ok(Vec::new());
-        }
-        let (mut runs, mut memtable) = self.index_range(range.clone())?;
-        memtable.range.end = range.end;
-        self.push_rebuilt_run(&mut runs, &memtable)?;
-        Ok(runs)
-    }
-
-    /// Appends the run of `memtable` to `runs`, which are not yet in the index. A full or read-only
-    /// disk must still serve its records, so a run that it refuses stays in memory.
-    fn push_rebuilt_run(&self, runs: &mut Vec<Arc<Run>>, memtable: &Memtable) -> Result<(), Error> {
-        let record_count = count_records_in_memory(runs) + memtable.slots.len() as u64;
-        let run = match Run::write_memtable(&self.sections, memtable, Medium::Disk) {
-            Err(_) if self.has_memory_for(record_count) => {
-                Run::write_memtable(&self.sections, memtable, Medium::Memory)
-            }
-            result => result,
-        };
-        runs.push(Arc::new(run?));
-        Ok(())
-    }
-
-    /// The runs in memory may together be as large as the largest merged run.
-    fn has_memory_for(&self, record_count: u64) -> bool {
-        count_records_in_memory(&self.get_runs()) + record_count <= self.tuning.max_run_records
-    }
-
     /// Bounds the memtable when `maintain` is late or busy with a long merge.
     pub fn flush_backlog(&self) -> Result<(), Error> {
         let limit = BACKLOG_FACTOR * self.tuning.flush_records;
@@ -204,16 +130,31 @@ impl Index {
                 self.persist_runs()?;
             }
             self.replace_runs(std::slice::from_ref(run), self.rebuild_range(run.range.clone())?)?;
+            // After a power loss, a start would prefer the damaged run to its shorter replacements.
+            self.sections.directory.sync(INDEX)?;
         }
         flush_result?;
         self.persist_runs()?;
+        self.merge_runs()
+    }
+
+    /// Does the merges that are due. The caller holds `merge_lock`.
+    pub(super) fn merge_runs(&self) -> Result<(), Error> {
         loop {
-            let runs = self.get_runs();
-            let Some(indices) = select_merge(&runs, self.tuning.max_run_records) else {
-                return Ok(());
+            let state = self.state.read();
+            // The name of a merged run would claim the records of a gap between its parts.
+            let is_adjacent = |older: &Arc<Run>, newer: &Arc<Run>| {
+                state
+                    .gaps
+                    .iter()
+                    .all(|gap| !(older.range.end..newer.range.start).contains(&gap.start))
             };
-            let merged = Run::write_merged(&self.sections, &runs[indices.clone()])?;
-            self.replace_runs(&runs[indices], vec![Arc::new(merged)])?;
+            let due_runs = state.runs.chunk_by(is_adjacent).find_map(|runs| {
+                Some(runs[select_merge(runs, self.tuning.max_run_records)?].to_vec())
+            });
+            drop(state);
+            let Some(runs) = due_runs else { return Ok(()) };
+            self.replace_runs(&runs, vec![Arc::new(Run::write_merged(&self.sections, &runs)?)])?;
         }
     }
 
@@ -235,7 +176,7 @@ impl Index {
         if expired.is_empty() { Ok(()) } else { self.replace_runs(&expired, Vec::new()) }
     }
 
-    fn get_runs(&self) -> Arc<Vec<Arc<Run>>> {
+    pub(super) fn get_runs(&self) -> Arc<Vec<Arc<Run>>> {
         self.state.read().runs.clone()
     }
 
@@ -252,7 +193,7 @@ impl Index {
         self.remove_files(&obsolete)
     }
 
-    fn remove_files(&self, runs: &[Arc<Run>]) -> Result<(), Error> {
+    pub(super) fn remove_files(&self, runs: &[Arc<Run>]) -> Result<(), Error> {
         runs.iter().try_for_each(|run| self.sections.directory.remove(&get_run_name(&run.range)))
     }
 }

@@ -20,6 +20,11 @@ impl Memtable {
         Self { range: start..start, ..Self::default() }
     }
 
+    /// Iterates over the anchor slots of the records, in ascending order.
+    pub fn iterate_anchor_slots(&self) -> impl Iterator<Item = u32> {
+        self.slots.iter().map(|row| SlotRow::decode(row).anchor_slot)
+    }
+
     /// Adds a record that follows all others, and returns its totals.
     pub fn insert(&mut self, sections: &Sections, record: &StoredRecord) -> SectionTotals {
         let (location, anchor_slot) = (record.location, record.entry.anchor_slot);

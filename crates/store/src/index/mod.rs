@@ -8,6 +8,7 @@ mod expired_roots;
 mod maintenance;
 mod memtable;
 mod parent_packages;
+mod rebuild;
 mod rows;
 mod run;
 mod table;
@@ -27,7 +28,7 @@ use self::rows::SLOT_ROW_LEN;
 pub use self::rows::{KeyRow, SlotRow};
 use self::run::Run;
 use self::table::merge_rows;
-use crate::sections::{Location, Sections};
+use crate::sections::{Location, SectionTotals, Sections};
 use crate::{Error, Key, Position, Stats, StoredRecord, Tuning};
 
 pub struct Index {
@@ -37,12 +38,16 @@ pub struct Index {
     flush_lock: Mutex<()>,
     /// Serializes the operations that remove runs.
     merge_lock: Mutex<()>,
+    /// The first rows of a gap, which are in no run yet. Held during each scan of a gap.
+    scanned_rows: Mutex<Memtable>,
 }
 
 #[derive(Default)]
 struct State {
     /// Oldest first.
     runs: Arc<Vec<Arc<Run>>>,
+    /// The ranges before `memtable` that no run covers yet, oldest first.
+    gaps: Vec<Range<Location>>,
     /// The previous memtable, until its run is durable.
     flushing: Option<Arc<Memtable>>,
     memtable: Memtable,
@@ -99,6 +104,29 @@ impl Index {
     /// Returns the end of the indexed locations.
     pub fn get_end(&self) -> Location {
         self.state.read().memtable.range.end
+    }
+
+    /// Returns the first retained section that does not end before `location`, its totals, and the end
+    /// of the locations that those count.
+    pub fn find_section(&self, location: Location) -> Option<(u32, SectionTotals, Location)> {
+        let (state, table) = (self.state.read(), self.sections.table.read());
+        let (&section, &totals) = table.range(location.get_section()..).next()?;
+        let end = state.memtable.range.end.min(Location::new(section, u64::MAX));
+        (end.get_section() == section).then_some((section, totals, end))
+    }
+
+    /// Returns the rows whose location is in `range`. It reads all rows of the runs that cover it.
+    pub fn list_rows(&self, range: &Range<Location>) -> Result<Vec<SlotRow>, Error> {
+        let state = self.state.read();
+        let recent = state.get_memtables().flat_map(|table| &table.slots);
+        let (recent, runs) = (recent.copied().collect_vec(), state.runs.clone());
+        drop(state);
+
+        let covering =
+            runs.iter().filter(|run| run.range.start < range.end && range.start < run.range.end);
+        let flushed = covering.flat_map(|run| run.slots.iterate([0; _], [0xff; _]));
+        let rows = recent.into_iter().map(Ok).chain(flushed).map_ok(|row| SlotRow::decode(&row));
+        rows.filter_ok(|row| range.contains(&row.location)).collect()
     }
 
     /// Returns the retained rows with the fingerprint of `key`, newest first.

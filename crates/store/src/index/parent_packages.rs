@@ -47,6 +47,17 @@ impl ParentPackages {
 
     /// Removes the packages that only slots before `anchor_slot_end` need, and writes the added ones.
     pub fn maintain(&self, anchor_slot_end: u32) -> Result<(), Error> {
-        self.0.remove_before(anchor_slot_end).and(self.0.write_unsaved_rows())
+        self.0.remove_before(anchor_slot_end).and(self.save_packages())
+    }
+
+    /// Writes the added packages.
+    pub fn save_packages(&self) -> Result<(), Error> {
+        self.0.save_values()
+    }
+
+    /// Returns the chunks in the readable files, or `None` if a read has found damage. The count falls
+    /// only by expiry and by loss.
+    pub fn count_saved_chunks(&self) -> Option<u64> {
+        self.0.count_saved_rows()
     }
 }

@@ -103,7 +103,7 @@ impl Store {
         Ok(positions)
     }
 
-    /// Returns a range that contains the anchor slot of every record.
+    /// Returns a range that contains the anchor slot of every indexed record.
     pub fn get_anchor_slots(&self) -> Range<u32> {
         self.index.get_anchor_slots()
     }
@@ -134,8 +134,9 @@ impl Store {
     /// Returns the newest current record at `position`. Unlike [`Self::find`], it reads only the
     /// runs that cover the anchor slot.
     pub fn find_at(&self, position: Position) -> Result<Option<StoredRecord>, Error> {
+        let indexed = self.check_indexed();
         let rows = self.index.get_rows(position)?;
-        let Some(row) = select_current(&rows).next() else { return Ok(None) };
+        let Some(row) = select_current(&rows).next() else { return indexed.map(|()| None) };
         let Some(mut record) = self.read_head(row.location)? else {
             // `find` reports the damage, and returns any other record of the report.
             return Ok(self.find(Key::Report(position.1))?.into_iter().next());
@@ -152,6 +153,7 @@ impl Store {
         after: Option<Position>,
         mut visit: impl FnMut(&[SlotRow]) -> ControlFlow<()>,
     ) -> Result<(), Error> {
+        self.check_indexed()?;
         if anchor_slots.is_empty() {
             return Ok(());
         }

@@ -1,14 +1,12 @@
 //! Detects records that have left the directory otherwise than by expiry.
 
 use std::collections::BTreeMap;
-use std::ops::ControlFlow;
 use std::path::Path;
 
 use bytes::{Buf, BufMut};
 
 use super::Store;
 use super::damage::Damage;
-use super::read::select_current;
 use crate::Error;
 use crate::directory::SECTIONS;
 use crate::error::WithPath;
@@ -21,6 +19,7 @@ const CHECKPOINT_ROW_LEN: usize = 4 + 8 + 4 + 4;
 impl Store {
     /// Describes the acknowledged records, for [`Self::has_lost_records`] after a restart.
     pub fn encode_checkpoint(&self) -> Result<Vec<u8>, Error> {
+        self.check_indexed()?;
         // The copies precede this call, so the counts below include them.
         let copied_sections = self.list_copied_sections();
         let mut writer = self.writer.lock();
@@ -55,10 +54,14 @@ impl Store {
     }
 
     /// Returns whether the index lacks an unexpired record that it had at `checkpoint`. Call it
-    /// before the first append.
+    /// before the first append, and after [`Error::IndexIncomplete`] again once the index is rebuilt.
     pub fn has_lost_records(&self, mut checkpoint: &[u8]) -> Result<bool, Error> {
         let Ok(end) = checkpoint.try_get_u64().map(Location) else { return Ok(true) };
         let mut writer = self.writer.lock();
+        for mut row in checkpoint.chunks_exact(CHECKPOINT_ROW_LEN) {
+            writer.reserve_section(row.get_u32());
+        }
+        self.check_indexed()?;
         let record_counts = self.count_records_before(end, writer.unconfirmed_batch)?;
         let expired_end = self.read_expired_end();
         let mut has_lost = false;
@@ -68,7 +71,6 @@ impl Store {
             let is_same_file = self.sections.get_salt(Location::new(section, 0)).0 == salt;
             let record_count = *record_counts.get(&section).filter(|_| is_same_file).unwrap_or(&0);
             has_lost |= record_count < expected_count && max_anchor_slot >= expired_end;
-            writer.reserve_section(section);
         }
         Ok(has_lost)
     }
@@ -109,28 +111,22 @@ impl Store {
         if range.is_empty() {
             return Ok(());
         }
-        let mut locations = Vec::new();
-        self.sections.scan(Location::new(section, 0)..Location::MAX, |record| {
-            locations.push(record.location);
+        // An unconfirmed batch is not counted yet, and must not offset a hole. Nor must a gap.
+        let counted_end = self.writer.lock().unconfirmed_batch.unwrap_or(Location::MAX);
+        let (gaps, mut head_count) = (self.index.list_gaps(), 0);
+        self.sections.scan(range.start..counted_end, |record| {
+            head_count += u32::from(!gaps.iter().any(|gap| gap.contains(&record.location)));
             Ok(())
         })?;
-        let totals = self.sections.table.read()[&section];
-        // An unconfirmed batch is not counted yet, and must not offset a hole.
-        let counted_end = self.writer.lock().unconfirmed_batch.unwrap_or(Location::MAX);
-        if locations.partition_point(|&location| location < counted_end)
-            >= totals.record_count as usize
-        {
+        if head_count >= self.sections.table.read()[&section].record_count {
             return Ok(());
         }
         // A damaged run is rebuilt from the sections, which drops the rows of the hole.
-        let _ = self.index.visit_reports([0; _], [0xff; _], |rows| {
-            for row in select_current(rows).filter(|row| range.contains(&row.location)) {
-                if locations.binary_search(&row.location).is_err() {
-                    self.damage.lock().insert(row.location, row.get_position(), Damage::Head);
-                }
-            }
-            Ok(ControlFlow::Continue(()))
-        });
+        let section_end = Location::new(section, u64::MAX);
+        for row in self.list_lost_heads(range.start..range.end.min(section_end)).unwrap_or_default()
+        {
+            self.damage.lock().insert(row.location, row.get_position(), Damage::Head);
+        }
         // The next start may have a later last section. A full disk creates none.
         let _ = self.save_scrub_state();
         Ok(())

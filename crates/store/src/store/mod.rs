@@ -4,6 +4,7 @@ mod damage;
 mod listing;
 mod loss;
 mod read;
+mod rebuild;
 mod recent_heads;
 mod recovery;
 mod relocation;
@@ -17,7 +18,7 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
 
-use self::damage::{Damage, DamageSet};
+use self::damage::DamageSet;
 use self::recent_heads::RecentHeads;
 use self::relocation::Relocations;
 use self::scrub::ScrubState;
@@ -46,6 +47,7 @@ pub struct Store {
     recent_heads: RwLock<RecentHeads>,
     writer: Mutex<Writer>,
     is_recovered: AtomicBool,
+    is_indexed: AtomicBool,
     /// Whether the last check of the device failed.
     is_unreadable: AtomicBool,
     damage: Mutex<DamageSet>,
@@ -75,6 +77,20 @@ impl Store {
         config: StoreConfig,
         tuning: Tuning,
     ) -> Result<Self, Error> {
+        let store = Self::open_without_rebuild(file_system, config, tuning)?;
+        while !store.is_indexed() {
+            store.rebuild_index()?;
+        }
+        Ok(store)
+    }
+
+    /// Like [`Self::open_tuned`], but it leaves a lost index to [`Self::rebuild_index`], which can take
+    /// hours.
+    pub fn open_without_rebuild(
+        file_system: Arc<dyn FileSystem>,
+        config: StoreConfig,
+        tuning: Tuning,
+    ) -> Result<Self, Error> {
         let write_failures = Arc::<WriteFailures>::default();
         let pinned_paths = Arc::new(PinnedPaths::new(file_system.clone()));
         let file_system = Arc::new(Monitored {
@@ -87,8 +103,8 @@ impl Store {
         let sections = Arc::new(Sections::open(directory.clone(), header)?);
         let mut index = Index::open(sections.clone(), tuning)?;
         let indexed_end = index.get_end();
-        let last_batch = recovery::find_last_batch(&sections, indexed_end)?;
-        index.replay(last_batch)?;
+        let padding = recovery::find_last_padding(&sections, indexed_end)?;
+        index.replay(padding.start)?;
         let section_slots = config.retention_slots.div_ceil(SECTIONS_PER_RETENTION).max(1);
         let store = Self {
             header,
@@ -101,8 +117,9 @@ impl Store {
             direct_record_bytes: tuning.direct_record_bytes,
             max_write_duration: tuning.max_write_duration,
             recent_heads: RwLock::default(),
-            writer: Mutex::new(Writer::new(last_batch)),
+            writer: Mutex::new(Writer::new(padding.end)),
             is_recovered: false.into(),
+            is_indexed: false.into(),
             is_unreadable: false.into(),
             damage: Mutex::default(),
             scrub_state: Mutex::default(),
@@ -119,14 +136,8 @@ impl Store {
         // A disk that refuses writes can still serve reads. `append` and `maintain` retry this
         // step and return its error.
         let _ = store.finish_recovery(&mut store.writer.lock());
-        // After an error, the scrub starts a new cycle and finds the damage again.
-        let _ = store.load_scrub_state();
-        for (location, position) in store.sections.truncated_records.lock().drain(..) {
-            let rows = store.index.get_rows(position).unwrap_or_default();
-            if read::select_current(&rows).any(|row| row.location == location) {
-                store.damage.lock().insert(location, position, Damage::Shard);
-            }
-        }
+        store.load_scrub_state();
+        store.finish_rebuild();
         store.find_holes(indexed_end)?;
         Ok(store)
     }
@@ -147,9 +158,9 @@ impl Store {
     }
 
     /// Returns whether every acknowledged record is visible. The last batch before a restart is not
-    /// until a sync succeeds.
+    /// until a sync succeeds, and a lost index hides records until it is rebuilt.
     pub fn is_recovered(&self) -> bool {
-        self.is_recovered.load(Ordering::SeqCst)
+        self.is_recovered.load(Ordering::SeqCst) && self.is_indexed()
     }
 
     /// Fails if the device reads nothing, in which case a failed read proves no damage.
@@ -162,6 +173,7 @@ impl Store {
     /// Removes every section whose records are all anchored before `anchor_slot_end`. Older
     /// records that share a section with a retained one stay readable.
     pub fn expire(&self, anchor_slot_end: u32) -> Result<(), Error> {
+        self.check_indexed()?;
         let mut pending_removals = self.pending_removals.lock();
         pending_removals.extend(self.detach_expired_sections(anchor_slot_end));
         if !pending_removals.is_empty() {

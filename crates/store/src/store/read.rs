@@ -32,7 +32,7 @@ impl Store {
     /// Returns all records with `key`, most recently appended first. A report appears once, unless
     /// shards with several indices were stored for it.
     pub fn find(&self, key: Key) -> Result<Vec<StoredRecord>, Error> {
-        self.read_matches(key, self.index.find_key(key)?)
+        self.read_matches(key, self.find_rows(key)?)
     }
 
     /// Iterates over the records with `key` from `first_anchor_slot` on, ordered by anchor slot and
@@ -43,7 +43,7 @@ impl Store {
         first_anchor_slot: u32,
     ) -> Result<impl DoubleEndedIterator<Item = Result<StoredRecord, Error>>, Error> {
         let mut rows_by_anchor = BTreeMap::<u32, Vec<KeyRow>>::new();
-        for row in self.index.find_key(key)? {
+        for row in self.find_rows(key)? {
             rows_by_anchor.entry(row.anchor_slot).or_default().push(row);
         }
         let groups = rows_by_anchor.split_off(&first_anchor_slot).into_values().map(move |rows| {
@@ -57,6 +57,7 @@ impl Store {
     /// Returns whether a shard with `key` has an anchor other than `anchor_slot`. It reads no record
     /// of that slot.
     pub fn has_shard_in_other_slot(&self, key: Key, anchor_slot: u32) -> Result<bool, Error> {
+        self.check_indexed()?;
         for row in self.index.find_key(key)? {
             if row.anchor_slot != anchor_slot
                 && self
@@ -68,6 +69,14 @@ impl Store {
             }
         }
         Ok(false)
+    }
+
+    /// Returns the rows of `key`. Their absence is an error while the index is incomplete.
+    fn find_rows(&self, key: Key) -> Result<Vec<KeyRow>, Error> {
+        // The rebuild may end during the lookup.
+        let indexed = self.check_indexed();
+        let rows = self.index.find_key(key)?;
+        if rows.is_empty() { indexed.map(|()| rows) } else { Ok(rows) }
     }
 
     fn read_matches(&self, key: Key, rows: Vec<KeyRow>) -> Result<Vec<StoredRecord>, Error> {
@@ -171,6 +180,7 @@ impl Store {
 
     /// Returns whether the index has a retained record that may have `key` and cannot be read.
     pub fn has_damaged_head(&self, key: Key) -> Result<bool, Error> {
+        self.check_indexed()?;
         for KeyRow { location, .. } in self.index.find_key(key)? {
             if self.get_head(location)?.is_none() && self.sections.is_retained(location) {
                 return Ok(true);

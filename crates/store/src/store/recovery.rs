@@ -4,6 +4,7 @@
 //! section is in doubt. It may be torn, or present in the page cache alone. If the device has it,
 //! it is indexed without a write, so that a full or read-only disk serves it.
 
+use std::ops::Range;
 use std::sync::atomic::Ordering;
 
 use super::Store;
@@ -23,17 +24,22 @@ pub struct UnfinishedSection {
     torn_records: Vec<StoredRecord>,
 }
 
-/// Returns the start of the last batch, given that everything before `indexed_end` is durable.
-pub fn find_last_batch(sections: &Sections, indexed_end: Location) -> Result<Location, Error> {
+/// Returns the padding before the last batch, given that everything before `indexed_end` is durable.
+pub fn find_last_padding(
+    sections: &Sections,
+    indexed_end: Location,
+) -> Result<Range<Location>, Error> {
     let last_section = sections.table.read().keys().next_back().copied().unwrap_or(0);
-    let mut start = indexed_end.max(Location::new(last_section, 0));
-    sections.scan(start..Location::MAX, |record| {
+    let mut previous_end = indexed_end.max(Location::new(last_section, 0));
+    let mut padding = previous_end..previous_end;
+    sections.scan(previous_end..Location::MAX, |record| {
         if record.layout.starts_batch {
-            start = record.location;
+            padding = previous_end..record.location;
         }
+        previous_end = Location::new(last_section, record.get_blocks_range().end);
         Ok(())
     })?;
-    Ok(start)
+    Ok(padding)
 }
 
 impl Store {

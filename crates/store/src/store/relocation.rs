@@ -57,6 +57,7 @@ impl Store {
     /// Copies some of the records from `anchor_slot_end` on out of sections whose backfilled records
     /// have expired. Call it about once per slot. [`Self::confirm_checkpoint`] completes the work.
     pub fn relocate_records(&self, anchor_slot_end: u32) -> Result<(), Error> {
+        self.check_indexed()?;
         self.find_backfilled_sections(anchor_slot_end)?;
         let stages = self.relocations.lock().sections.clone();
         let mut discard_result = Ok(());
@@ -217,6 +218,7 @@ impl Store {
     /// Appends a copy of each current record of the report of each of `entries`, with that entry. It
     /// adds no report, and skips one with a damaged record, which a copy could not supersede.
     pub fn replace_entries(&self, entries: &[Entry]) -> Result<(), Error> {
+        self.check_indexed()?;
         let (mut copies, mut batch_len) = (Vec::new(), 0);
         for entry in entries {
             let rows = self.index.get_rows((entry.anchor_slot, entry.report_hash))?;

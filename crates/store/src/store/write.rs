@@ -179,7 +179,7 @@ impl Store {
                 return true;
             }
         } else if let Some(row) = select_current(&rows).find(|row| row.shard_index == shard_index)
-            && matches!(self.verify_record(row), Ok((_, None)))
+            && matches!(self.find_damage(row), Ok(None))
         {
             self.damage.lock().remove(row.location);
             return true;

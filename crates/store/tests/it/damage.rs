@@ -273,3 +273,47 @@ fn the_record_parser_accepts_arbitrary_lengths_without_panicking() {
     }
     assert!((100..4900).contains(&record_count), "{record_count} inputs parsed");
 }
+
+#[test]
+fn the_scrub_reads_each_section_in_file_order_with_long_reads() {
+    let observer = Arc::<Observer>::default();
+    let store = open_store(&ObservedFileSystem(MemoryFileSystem::new(14), observer.clone()));
+    append_and_maintain(&store, &create_records(200, 200));
+    observer.read_ranges.write().clear();
+    let mut record_count = 0;
+    for _ in 0..5 {
+        record_count += store.scrub(100_000).unwrap().record_count;
+    }
+    let ranges = observer.read_ranges.read();
+    assert!(ranges.is_sorted_by_key(|range| range.start), "{ranges:?}");
+    assert!(record_count > 100 && ranges.len() <= 10, "{ranges:?}");
+}
+
+#[test]
+fn the_scrub_names_a_destroyed_head_that_it_passed_before_a_restart() {
+    let (disk, store, records) = create_filled_disk(15, 200);
+    let location = locate_shard(&disk, &records[2]);
+    flip_byte(&disk, &location.path, location.range.start - 1);
+    assert!(store.scrub(30_000).unwrap().record_count > 3);
+    store.save_scrub_state().unwrap();
+    disk.crash();
+    let store = open_store(&disk);
+    assert!(scrub_all(&store).record_count < 198);
+    assert_eq!(store.take_damaged(), [records[2].entry.report_hash]);
+}
+
+#[test]
+fn the_scrub_keeps_the_damage_that_release_0_3_0_has_saved() {
+    let (disk, store, records) = create_filled_disk(16, 50);
+    let location = locate_shard(&disk, &records[7]);
+    flip_byte(&disk, &location.path, location.range.start);
+    let encode_position = |Record { entry, .. }: &Record| {
+        [&entry.anchor_slot.to_be_bytes()[..], &entry.report_hash].concat()
+    };
+    let state = [&records[40], &records[7]].map(encode_position).concat();
+    store.files().write_state("scrub", &state).unwrap();
+    disk.crash();
+    let store = open_store(&disk);
+    assert_eq!(store.take_damaged(), [records[7].entry.report_hash]);
+    assert_eq!(scrub_all(&store).record_count, 50);
+}
