@@ -7,6 +7,7 @@
 //! | [`Holdings`] | The rules by which one validator assures shards and makes its [`Statement`] |
 //! | [`Replica`] | The rounds in which validators agree on each block |
 //! | [`Snapshot`] | A whole state, and its verification |
+//! | [`CoreHistory`] | Queries and proofs of one core's events |
 
 mod block;
 mod bls;
@@ -14,6 +15,7 @@ mod collector;
 mod compact;
 mod entry;
 mod event;
+mod history;
 mod holdings;
 mod keys;
 mod listing;
@@ -33,6 +35,10 @@ pub use block::{
 pub use compact::CompactBlock;
 pub use entry::{Entry, Status};
 pub use event::{Event, EventKind};
+pub use history::{
+    CoreHistory, EventProof, EventRange, EventSource, EventTrees, InvalidProof, Outcome,
+    RangeProof, SlotEvents, Span, SummaryProof,
+};
 pub use holdings::{Holdings, Permission, StatementDraft};
 pub use keys::{KeyAnnouncement, VoterSecret, VoterSignature};
 pub use message::{Contribution, Envelope, Message, Proposal, SignedStatement};

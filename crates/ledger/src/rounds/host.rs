@@ -9,8 +9,8 @@ use coreguard_protocol::{
 use parking_lot::{Mutex, RwLock};
 
 use crate::{
-    Certificate, CertifiedBlock, Entry, Envelope, Event, Holdings, Origin, Permission, Snapshot,
-    State, Voters,
+    Certificate, CertifiedBlock, Entry, Envelope, Event, EventTrees, Holdings, Origin, Permission,
+    Snapshot, State, Voters,
 };
 
 /// The validator around a [`Replica`](crate::Replica).
@@ -92,6 +92,8 @@ pub struct FinalBlock {
     pub block: Arc<CertifiedBlock>,
     /// Its events, by index.
     pub events: Vec<Event>,
+    /// The trees that they extend.
+    pub parent_trees: EventTrees,
 }
 
 /// What the validator must do after some calls of its replica.

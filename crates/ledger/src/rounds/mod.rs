@@ -266,10 +266,18 @@ impl Replica {
     }
 
     fn commit_block(&mut self, block: Arc<CertifiedBlock>, transition: Transition) {
-        self.view.state.write().as_mut().expect("a transition has a parent").commit(&transition);
+        let mut guard = self.view.state.write();
+        let state = guard.as_mut().expect("a transition has a parent");
+        let parent_trees = state.get_event_trees();
+        state.commit(&transition);
+        drop(guard);
         self.start_height(Basis::Precommits(block.certificate.clone().into()));
         self.outbox.effects.records.push(Record::Final(block.clone()));
-        self.outbox.effects.blocks.push(FinalBlock { block, events: transition.events });
+        self.outbox.effects.blocks.push(FinalBlock {
+            block,
+            events: transition.events,
+            parent_trees,
+        });
     }
 
     fn start_height(&mut self, basis: Basis) {

@@ -22,17 +22,10 @@ pub use self::{
     transition::{Draft, Transition},
 };
 use crate::{
-    BlockError, CoreSummary, Entry, Header, Origin, Status, Voters,
-    tree::{Frontier, hash_leaf, hash_value},
+    BlockError, CoreSummary, Entry, EventTrees, Header, Origin, Status, Voters,
+    tree::{CoreState, compute_summaries_root, hash_value},
     voters::KeyTable,
 };
-
-/// One core's closure and events.
-#[derive(Clone, Debug, Default)]
-struct CoreState {
-    summary: CoreSummary,
-    events: Frontier,
-}
 
 /// The part of the state that is small enough to be copied for each proposal.
 #[derive(Clone, Debug)]
@@ -76,8 +69,7 @@ impl Overview {
             schedule_end_epoch: schedule.get_end_epoch(),
             schedule_hash: schedule.get_hash(),
             state_root: hash_value(&rest),
-            events_root: Frontier::from_iter(summaries().map(|core| hash_leaf(&core)))
-                .compute_root(),
+            events_root: compute_summaries_root(&self.cores),
             ..self.header
         };
         self.hash = self.header.compute_hash();
@@ -171,6 +163,11 @@ impl State {
     /// Returns the closure and the events of `core`, which must exist.
     pub fn get_core_summary(&self, core: CoreIndex) -> CoreSummary {
         self.overview.cores[usize::from(core)].summary
+    }
+
+    /// Returns the head with the peaks of each core's events.
+    pub fn get_event_trees(&self) -> EventTrees {
+        EventTrees { header: self.overview.header, cores: self.overview.cores.clone() }
     }
 
     /// Returns the status of `entry`.

@@ -19,7 +19,7 @@ use crate::{
     MAX_AGGREGATED_STATEMENTS, MAX_BLOCK_RECORDS, MAX_LISTED_ENTRIES, MAX_STATEMENTS_LEN,
     StatementGroup, Status, Voters,
     statement::Tally,
-    tree::{hash_leaf, hash_value},
+    tree::{append_events, hash_value},
     voters::KeyTable,
 };
 
@@ -189,9 +189,9 @@ impl Draft<'_> {
         self.register_entries()?;
         self.append_records()?;
         self.update_voters()?;
-        self.append_events();
         let Self { parent, mut transition, body } = self;
-        let Transition { overview, changes, .. } = &mut transition;
+        let Transition { overview, changes, events } = &mut transition;
+        append_events(&mut overview.cores, events);
         overview.entries_hash = parent.entries.update_hash(overview.entries_hash.clone(), changes);
         overview.listed = body.entries[..].into();
         overview.header.body_hash = hash_value(&body);
@@ -321,20 +321,5 @@ impl Draft<'_> {
         overview.voters = Arc::new(Voters::new(next_roster, &keys));
         overview.set_keys(keys);
         Ok(())
-    }
-
-    fn append_events(&mut self) {
-        let Transition { overview, events, .. } = &mut self.transition;
-        for event in &*events {
-            let core = Arc::make_mut(&mut overview.cores[usize::from(event.entry.core)]);
-            core.events.append(hash_leaf(event));
-        }
-        for core in &mut overview.cores {
-            if core.summary.event_count != core.events.leaf_count {
-                let core = Arc::make_mut(core);
-                core.summary.event_count = core.events.leaf_count;
-                core.summary.root = core.events.compute_root();
-            }
-        }
     }
 }
