@@ -152,16 +152,20 @@ impl EventFiles {
     ) -> Result<Self, Error> {
         let (mut catalog, mut writers) = (Catalog::default(), Writers::default());
         for file_number in directory.list(LEDGER)?.iter().filter_map(|name| parse_file_name(name)) {
-            let file = directory.open(&get_file_name(file_number))?;
-            let codec = FileCodec { salt, file_number };
-            let rows = codec.read_footer(&file).map(Ok).unwrap_or_else(|| {
-                writers.unsealed_numbers.push(file_number);
-                // The process may have ended between a write and its sync. A read-only disk must open.
-                let _ = file.sync();
-                codec.scan_chunks(&directory, &file)
-            })?;
-            catalog.insert_rows(file_number, rows);
             writers.next_number = file_number.saturating_add(1);
+            // The next start tries such a file again.
+            let Ok(file) = directory.open(&get_file_name(file_number)) else { continue };
+            let codec = FileCodec { salt, file_number };
+            if let Some(rows) = codec.read_footer(&file) {
+                catalog.insert_rows(file_number, rows);
+                continue;
+            }
+            // The process may have ended between a write and its sync. A read-only disk must open.
+            let _ = file.sync();
+            if let Ok(rows) = codec.scan_chunks(&directory, &file) {
+                catalog.insert_rows(file_number, rows);
+                writers.unsealed_numbers.push(file_number);
+            }
         }
         Ok(Self { directory, salt, limits, catalog: catalog.into(), writers: writers.into() })
     }
