@@ -42,7 +42,10 @@ pub use history::{
 pub use holdings::{Holdings, Permission, StatementDraft};
 pub use keys::{KeyAnnouncement, VoterSecret, VoterSignature};
 pub use message::{Contribution, Envelope, Message, Proposal, SignedStatement};
-pub use request::{Inherited, MAX_REPLY_LEN, MAX_REQUEST_LEN, Request, Update};
+pub use request::{
+    EventQuery, Inherited, MAX_EVENT_QUERIES, MAX_EVENTS_REPLY_LEN, MAX_QUERIED_EVENTS,
+    MAX_REPLY_LEN, MAX_REQUEST_LEN, Request, Update,
+};
 pub use rounds::{Effects, FinalBlock, Host, Recipient, Record, Replica, View};
 pub use state::{Draft, Snapshot, State, Transition};
 pub use statement::{Claim, Runs, Statement, StatementGroup};

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use coreguard_protocol::{
-    Hash, Slot,
+    CoreIndex, Hash, Slot,
     codec::{Decode, Encode},
 };
 
@@ -13,6 +13,13 @@ use crate::{CertifiedBlock, Entry, Envelope, Position, Snapshot};
 pub const MAX_REQUEST_LEN: usize = 4 << 20;
 /// The longest reply, which is a snapshot with every pending entry that a state may keep.
 pub const MAX_REPLY_LEN: usize = 256 << 20;
+/// The most queries of [`Request::GetEvents`], with which it is still a small message.
+pub const MAX_EVENT_QUERIES: usize = 64;
+/// The most events of those queries together.
+pub const MAX_QUERIED_EVENTS: u16 = 8_192;
+/// An event has 127 bytes, and a range up to 64 peaks.
+pub const MAX_EVENTS_REPLY_LEN: usize =
+    128 * MAX_QUERIED_EVENTS as usize + 2_100 * MAX_EVENT_QUERIES;
 
 /// What one validator asks another.
 #[derive(Clone, Debug, Encode, Decode)]
@@ -25,6 +32,17 @@ pub enum Request {
     GetUpdate(Position, Hash),
     /// Names the first slot of a successor's term. The reply is [`Inherited`].
     GetInherited(Slot),
+    /// The reply has an optional [`EventRange`](crate::EventRange) for each query.
+    GetEvents(Vec<EventQuery>),
+}
+
+/// Asks for up to `max_count` events of `core` that directly precede the index `end`.
+#[derive(Clone, Copy, Debug, Encode, Decode)]
+#[allow(missing_docs)]
+pub struct EventQuery {
+    pub core: CoreIndex,
+    pub end: u64,
+    pub max_count: u16,
 }
 
 /// What brings a validator's head up to that of a peer.

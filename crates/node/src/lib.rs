@@ -47,6 +47,6 @@ pub use chain::RosterConnections;
 pub use config::{Config, ConfigError, ImportPath, RpcSettings, Settings, ShardRelay};
 pub use environment::{Environment, LedgerProbe};
 pub use events::{CpuTimes, Event, Milestone, Timeline};
-pub use ledger::LedgerStatus;
+pub use ledger::{EventStore, Gap, LedgerStatus};
 pub use node::{Node, StartError, Status};
 pub use supervisor::{Supervisor, TaskFailure};

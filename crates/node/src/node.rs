@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
 
-use coreguard_ledger::VoterSecret;
+use coreguard_ledger::{CoreHistory, VoterSecret};
 use coreguard_network::{Endpoint, EndpointConfig, EndpointStats, PeerState, Role};
 use coreguard_protocol::{
     CoreIndex, EpochIndex, MAX_CLOCK_SKEW, Network, PeerId, Public, Refusal, Schedule, Seed, Slot,
@@ -367,6 +367,16 @@ impl Node {
             network: self.endpoint.get_stats(),
             store: custody.catalog.get_stats(),
         }
+    }
+
+    /// Runs `query` on the ledger's events of `core`, unless there is no head or no such core. It
+    /// blocks on the disk.
+    pub fn query_events<T>(
+        &self,
+        core: CoreIndex,
+        query: impl FnOnce(&CoreHistory) -> T,
+    ) -> Option<T> {
+        self.server.ledger.query_events(core, query)
     }
 
     /// Returns the state of the connection to `peer`.

@@ -60,6 +60,14 @@ impl EventTrees {
         EventRange { start: self.cores[usize::from(core)].events.clone(), events: Vec::new() }
     }
 
+    /// Returns whether the sizes and roots alone show that `later` does not extend these trees.
+    pub fn conflicts_with(&self, later: &Self) -> bool {
+        self.cores.iter().zip(&later.cores).any(|(old, new)| {
+            let (old, new) = (old.summary, new.summary);
+            new.event_count <= old.event_count && new.root != old.root
+        })
+    }
+
     /// Proves the summary of `core`, which must exist.
     pub fn prove_summary(&self, core: CoreIndex) -> SummaryProof {
         let compute_root = |sibling: Range<u64>| {

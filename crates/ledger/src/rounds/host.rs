@@ -9,8 +9,8 @@ use coreguard_protocol::{
 use parking_lot::{Mutex, RwLock};
 
 use crate::{
-    Certificate, CertifiedBlock, Entry, Envelope, Event, EventTrees, Holdings, Origin, Permission,
-    Snapshot, State, Voters,
+    Certificate, CertifiedBlock, Entry, Envelope, Event, EventRange, EventTrees, Holdings, Origin,
+    Permission, Snapshot, State, Voters,
 };
 
 /// The validator around a [`Replica`](crate::Replica).
@@ -74,6 +74,8 @@ pub enum Record {
     Lock(Arc<CertifiedBlock>),
     /// This block, with these precommits, is its head.
     Final(Arc<CertifiedBlock>),
+    /// Earlier events that the validator's event files lacked at a checkpoint. A replica ignores them.
+    Events(Vec<EventRange>),
 }
 
 /// Who gets a message.

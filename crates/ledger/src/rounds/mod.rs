@@ -111,6 +111,7 @@ impl Replica {
                 self.commit_block(block, transition);
             }
             Record::Round(_) | Record::Prevote | Record::Lock(_) => self.logged_votes.push(record),
+            Record::Events(_) => {}
         }
         Ok(())
     }

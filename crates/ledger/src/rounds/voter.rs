@@ -93,7 +93,7 @@ impl Voter {
                     );
                     voter.lock = Some(lock);
                 }
-                Record::Origin(_) | Record::Snapshot(_) | Record::Final(_) => {}
+                Record::Origin(_) | Record::Snapshot(_) | Record::Final(_) | Record::Events(_) => {}
             }
         }
         voter.start_round(context);

@@ -8,8 +8,8 @@ use std::{
 
 use bytes::Bytes;
 use coreguard_ledger::{
-    BlockError, Effects, Host, MAX_REQUEST_LEN, Message, Recipient, Record, Replica, Request,
-    Snapshot, Update, VoterSecret,
+    BlockError, Effects, FinalBlock, Host, MAX_REQUEST_LEN, Message, Recipient, Record, Replica,
+    Request, Snapshot, State, Update, VoterSecret,
 };
 use coreguard_network::{PeerDetails, TrafficClass};
 use coreguard_protocol::{ChainView, Public, Validator, codec, messages::kind};
@@ -23,7 +23,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use super::Ledger;
+use super::{EventStore, Ledger};
 use crate::timing::MESSAGE_TIMEOUT;
 
 const LOG_NAME: &str = "ledger";
@@ -54,6 +54,7 @@ pub struct Driver {
     ledger: Arc<Ledger>,
     replica: Replica,
     log: CheckpointLog,
+    events: Arc<EventStore>,
     /// Whether the log lacks a record, because its last write failed.
     is_log_behind: bool,
 }
@@ -94,21 +95,44 @@ impl Driver {
     /// Replays the log. It blocks on the disk.
     fn open(ledger: Arc<Ledger>, secret: VoterSecret) -> Result<Self, coreguard_store::Error> {
         let (log, items) = ledger.handles.files.open_checkpoint_log(LOG_NAME)?;
-        let records = items.iter().map_while(|item| codec::decode::<Record>(item).ok());
         let chain = &ledger.handles.peers.chain;
+        let events = Arc::new(EventStore::open(&ledger.handles.files, chain.parameters())?);
+        let records = items.iter().map_while(|item| codec::decode::<Record>(item).ok());
+        let records = records.inspect(|record| {
+            if let Record::Events(ranges) = record {
+                events.buffer_ranges(ranges.iter().cloned());
+            }
+        });
         let (network, random_seed) =
             (Arc::new(chain.network().clone()), chain.create_rng("ledger").random());
         let uses_bls_key = chain.ledger_probe.as_ref().is_none_or(|probe| probe.uses_bls_key());
         let replica =
             Replica::new(network, secret, uses_bls_key, random_seed, chain.ledger.clone(), records);
-        Ok(Self { ledger, replica, log, is_log_behind: false })
+        // Only one call succeeds.
+        let _ = ledger.events.set(events.clone());
+        Ok(Self { ledger, replica, log, events, is_log_behind: false })
     }
 
     /// Returns the effects, and the monotonic time of the next step.
     fn run_step(&mut self, commands: Vec<Command>) -> (Effects, Duration) {
         commands.into_iter().for_each(|command| self.run_command(command));
         let next_time = self.replica.advance(&*self.ledger);
-        (self.replica.take_effects(), next_time)
+        let effects = self.replica.take_effects();
+        // A checkpoint discards the blocks, and so must already find their events.
+        self.store_events(&effects.blocks);
+        (effects, next_time)
+    }
+
+    fn store_events(&self, blocks: &[FinalBlock]) {
+        for block in blocks {
+            self.events.append_block(&block.parent_trees, &block.events);
+        }
+        if let Some(trees) = self.ledger.read_state(State::get_event_trees) {
+            self.events.set_head(trees);
+        }
+        if self.events.needs_flush() {
+            self.ledger.flush_signal.notify_one();
+        }
     }
 
     fn publish_effects(&self, Effects { mut messages, sync_peers, blocks, .. }: Effects) {
@@ -183,7 +207,10 @@ impl Driver {
         let result = if is_appended {
             Ok(())
         } else {
-            self.log.replace(&encode(&self.replica.create_checkpoint()))
+            let mut items = encode(&self.replica.create_checkpoint());
+            items.push(codec::encode(&Record::Events(self.events.list_buffered())));
+            // On a full disk, voting takes precedence over events that peers can supply.
+            self.log.replace(&items).or_else(|_| self.log.replace(&items[..items.len() - 1]))
         };
         if let Err(error) = &result
             && !self.is_log_behind

@@ -6,9 +6,11 @@
 //! | `host` | What the replica reads from the clock, the schedule and the store |
 //! | `server` | Serves CE 226 |
 //! | `sync` | Confirms the head after a start, and fetches blocks and snapshots |
+//! | `events` | Stores the events, and fetches the missing ones |
 //! | `holdings` | Finds the shards that the store had before the start, and those of a predecessor |
 
 mod driver;
+mod events;
 mod holdings;
 mod host;
 mod server;
@@ -16,7 +18,10 @@ mod sync;
 
 use std::{
     collections::{BTreeSet, VecDeque},
-    sync::{Arc, atomic::AtomicU32, atomic::Ordering},
+    sync::{
+        Arc,
+        atomic::{AtomicU32, AtomicU64, Ordering},
+    },
 };
 
 use coreguard_ledger::{
@@ -34,11 +39,12 @@ use coreguard_runtime::{Clock, Pool, run_blocking};
 use coreguard_store::StateFiles;
 use parking_lot::Mutex;
 use tokio::{
-    sync::{Notify, Semaphore, mpsc},
+    sync::{Notify, Semaphore, SetOnce, mpsc},
     time::timeout,
 };
 
 use self::driver::{Command, Driver};
+pub use self::events::{EventStore, Gap};
 use crate::{
     Settings,
     chain::Peers,
@@ -74,6 +80,8 @@ pub struct LedgerStatus {
     pub entry_count: usize,
     /// Those of them that are pending.
     pub pending_count: usize,
+    /// The events that were still to be fetched from peers at the last count, about a slot ago.
+    pub missing_event_count: u64,
 }
 
 /// What the ledger uses of the rest of the validator.
@@ -101,6 +109,12 @@ pub struct Ledger {
     requests: PeerTurns,
     /// A reply that copies the state is built for one peer at a time.
     large_replies: Semaphore,
+    /// Set once the driver has opened its files.
+    events: SetOnce<Arc<EventStore>>,
+    flush_signal: Notify,
+    missing_event_count: AtomicU64,
+    /// Events are read for one peer at a time.
+    event_replies: Semaphore,
 }
 
 impl Ledger {
@@ -116,11 +130,16 @@ impl Ledger {
             sync_signal: Notify::new(),
             requests: PeerTurns::default(),
             large_replies: Semaphore::new(1),
+            events: SetOnce::new(),
+            flush_signal: Notify::new(),
+            missing_event_count: AtomicU64::default(),
+            event_replies: Semaphore::new(1),
         });
         let supervisor = &this.handles.supervisor;
         supervisor.spawn_service("ledger", Driver::run(this.clone(), secret, receiver));
         supervisor.spawn_service("ledger sync", this.clone().synchronize());
         supervisor.spawn_service("ledger holdings", this.clone().maintain_holdings());
+        supervisor.spawn_service("ledger events", this.clone().maintain_events());
         this
     }
 
@@ -132,6 +151,7 @@ impl Ledger {
             is_head_confirmed,
             entry_count: state.count_entries(),
             pending_count: state.count_pending_entries(),
+            missing_event_count: self.missing_event_count.load(Ordering::Relaxed),
         });
         status.unwrap_or_default()
     }

@@ -41,6 +41,10 @@ impl Ledger {
                 .encode_inherited(term_start)
                 .await
                 .inspect_err(|_| self.request_sync([peer.0]))?,
+            Some(Request::GetEvents(queries)) => {
+                call.request.sender.set_class(TrafficClass::Background);
+                self.encode_events(queries).await?
+            }
         };
         call.reply(&reply).await
     }

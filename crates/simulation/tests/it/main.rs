@@ -27,6 +27,7 @@ mod imports;
 mod large_faults;
 mod late_guarantees;
 mod ledger;
+mod ledger_events;
 mod outcomes;
 mod overload;
 mod peer_budgets;

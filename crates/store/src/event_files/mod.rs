@@ -304,4 +304,11 @@ impl EventFiles {
         }
         Ok(())
     }
+
+    /// Durably removes every file. Its chunks are missing from then on, even after an error.
+    pub fn remove_all(&self) -> Result<(), Error> {
+        self.catalog.write().pointers.clear();
+        self.remove_expired(u32::MAX)?;
+        self.directory.sync(LEDGER)
+    }
 }
