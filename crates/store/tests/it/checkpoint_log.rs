@@ -172,3 +172,22 @@ fn read_only_disk_opens_and_accepts_a_checkpoint_once_it_is_writable() {
         assert_eq!(open_log(&disk).unwrap().1, items);
     }
 }
+
+#[test]
+fn unsynced_checkpoint_does_not_free_the_file_of_the_durable_one() {
+    for after_operations in 0..6 {
+        let (disk, items) = create_two_generations();
+        let (mut log, _) = open_log(&disk).unwrap();
+        start_fault(&disk, FaultKind::Halt, 1);
+        assert!(log.replace(&items[..1]).is_err());
+        drop(log);
+        // Only the page cache has the new checkpoint.
+        let (mut log, _) = open_log(&disk).unwrap();
+        start_fault(&disk, FaultKind::Halt, after_operations);
+        assert!(log.append(&items).is_err());
+        let _ = log.replace(&items[1..2]);
+        disk.crash_with_torn_blocks();
+        let read_items = open_log(&disk).unwrap().1;
+        assert!([&items[2..], &items[..1], &items[1..2]].contains(&&read_items[..]));
+    }
+}
