@@ -60,3 +60,35 @@ A release build under `chrt --rr 1`, at a load average of 37, gave 7.0 and 7.8 m
 
 A wrong measurement: the benchmark first put the input that it had just submitted. On the same core and in the same slot that is the same
 package, so a put of 100 bytes seemed four times as fast as the library.
+
+## Uncertified inputs
+
+A get fetched the segments of any guarantee, which a guarantor's cache serves before, and without, a certificate. It now also
+needs `find_certified_guarantee`, which runs beside the fetch.
+
+With a third of the validators down, a recent certified package looks like one that was guaranteed during the outage. No
+validator serves a stored certificate. A rollup's node must not guess, so it gets 503, unless its own client has seen the package
+certified. `fetch` and JIP-2's reads are how data is recovered in such an outage and how builders read guaranteed parents, so
+refusing there would break a promise. `fetch` reports `is_certified` instead. Followers, and thus the example rollup, were already right.
+
+## A slow uplink
+
+32 clients put inputs that each take 9.6 s of the link, with a timeout of 90 s. The simulation has 2.4 MB at 2 Mbit/s, for the
+time of 30 inputs.
+
+| Variant | Commitments |
+|---|---|
+| All puts upload at once | 0 |
+| A queue, and the timeout counts from a put's arrival | 9 |
+| A queue, and the timeout counts from its start | 25 |
+| The same, with one upload at a time | 25, but small puts on a distant link wait a round trip for each other |
+
+A queue alone is not enough: it starts each put just before its deadline. The request still ends at `--timeout-secs`, and its
+retry joins the submission.
+
+The budget of concurrent uploads is 1 MiB plus what was uploaded in the last second. My first plan was to use the endpoint's
+`get_send_rate_mbit`, but the node-wide window reacts only to loss on three connections, and an upload has one.
+
+With real processes on a busy host, 12 MB and 10 Mbit/s for 200 s, five runs gave 17, 18, 17, 17 and 17 commitments of a possible
+21. One client alone gets 17. Release 0.3.0 gave 10 in one run here, and 2 or 3 in earlier ones. A retry can get 429 while its own
+submission holds one of the 32 permits.
