@@ -15,17 +15,18 @@ ONE_WAY_DELAY_SECS = 1.2
 HISTORY_SLOTS = 9
 REFILL_TIMEOUT_SECS = 70
 # The limit makes the refill of a short history last about 25 s.
-SETTINGS = 'shard_relay = "always"\nrepair_requests_per_slot = 12'
+SETTINGS = 'shard_relay = "always"\nrepair_mbit = 1'
+HISTORY_FILE_BYTES = 160_000
 
 
 def submit_packages(cluster, stop_event, package_counts):
-    """Submits `package_counts[core]` packages in each slot."""
+    """Submits `package_counts[core]` packages in each slot. Only those of the history are large."""
     with ThreadPoolExecutor(64) as executor:
         while not stop_event.is_set():
             cluster.sleep_until(int(cluster.get_slot()) + 1.05)
             for core, count in enumerate(package_counts):
                 for _ in range(count):
-                    path = cluster.create_file(100)
+                    path = cluster.create_file(HISTORY_FILE_BYTES if count > 1 else 100)
                     executor.submit(cluster.submit_file, path, "--timeout-secs", 10, core=core)
 
 

@@ -114,11 +114,13 @@ pub struct Settings {
     /// The UDP payload size, from 1,200 to 16,000, if every path to a peer is known to carry it.
     /// By default it is discovered: up to 1,452 for public addresses, and 16,000 for others.
     pub mtu: Option<u16>,
-    /// The download rate in Mbit/s that handover and repair may use for shards.
+    /// The download rate in Mbit/s of repair: this validator's missing shards, and those from which it
+    /// rebuilds packages for others.
     pub repair_mbit: NonZeroU32,
-    /// The shard requests per slot that repair may send. The default, 49,152 divided by the number
-    /// of validators, is safe even if a third of them repair at once. It does not limit a handover.
-    pub repair_requests_per_slot: Option<NonZeroU32>,
+    /// The files of earlier releases may have this key, which has no effect.
+    #[doc(hidden)]
+    #[serde(skip_serializing)]
+    pub repair_requests_per_slot: Option<serde::de::IgnoredAny>,
     /// Memory in MiB for the bundles and shards of packages being guaranteed.
     pub package_memory_mib: NonZeroU32,
     /// Memory in MiB for the bundles and exports of packages that this validator signed.

@@ -10,10 +10,11 @@
 //! | `relay` | Forwards small shards to one row of validators, in batches |
 //! | `distribution` | Scatters shards and collects their assurances; receives and assures others' shards |
 //! | `reads` | Serves guarantees, shards, segments and bundles |
+//! | `repair` | Regains missing shards, and rebuilds packages for the validators that lack theirs |
 //! | `tickets` | Makes, forwards and pools lottery tickets |
 //! | `ledger` | Votes on the ledger's blocks, and follows them |
 //! | `signer` | Owns the secret keys and the signing log |
-//! | `custody` | Owns the store: ingests, looks up, backfills, repairs and expires records |
+//! | `custody` | Owns the store: ingests, looks up, backfills and expires records |
 //! | `chain` | Follows the schedule, checks the clock and keeps the mesh current |
 //! | `limits` | Shares memory between peers, and detects overload |
 //! | `timing` | Derives timeouts, intervals and delays from the parameters |
@@ -36,6 +37,7 @@ mod limits;
 mod node;
 mod reads;
 mod relay;
+mod repair;
 mod request;
 mod server;
 mod signer;

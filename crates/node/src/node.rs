@@ -23,7 +23,7 @@ use crate::{
         ScheduleLog,
     },
     connection_ids::record_tagged_ids,
-    custody::{Custody, DataDirectory, Retirement, Synchronizer},
+    custody::{Backlog, Bandwidth, Custody, DataDirectory, Retirement, Synchronizer},
     distribution::{Assurer, Distributor},
     events::EventSender,
     guarantor::{self, Guarantor},
@@ -31,6 +31,7 @@ use crate::{
     limits::LoadMonitor,
     reads::Reads,
     relay::Relay,
+    repair::Repair,
     server::Server,
     signer::Signer,
     supervisor::{Supervisor, TaskFailure},
@@ -222,12 +223,13 @@ impl Node {
         let synchronizer = Synchronizer {
             custody: custody.clone(),
             chain: chain.clone(),
-            peers,
+            peers: peers.clone(),
             recovery: recovery.clone(),
             load: load.clone(),
             settings: settings.clone(),
             inventory: Default::default(),
             transfers: Default::default(),
+            bandwidth: Bandwidth::new(settings.repair_mbit.get()),
         };
 
         let assurer = Assurer::new(chain.clone(), custody.clone(), signer.clone());
@@ -266,9 +268,12 @@ impl Node {
             is_generation_enabled: settings.is_ticket_generation_enabled,
             start_instant: tokio::time::Instant::now(),
         }));
+        let synchronizer = synchronizer.start(&supervisor);
+        let backlog = Backlog(synchronizer.clone());
         let server = Arc::new(Server {
             start_instant: tokio::time::Instant::now(),
-            synchronizer: synchronizer.start(&supervisor),
+            synchronizer,
+            repair: Repair::start(backlog, peers, load.clone(), settings.clone(), &supervisor),
             guarantor: Arc::new(guarantor),
             relay: Relay::start(
                 chain.clone(),

@@ -20,6 +20,7 @@ use crate::{
     ledger::Ledger,
     reads::Reads,
     relay::Relay,
+    repair::Repair,
     request::{Call, Request, RequestError},
     signer::Signer,
     supervisor::{Supervisor, get_panic_message},
@@ -40,7 +41,7 @@ fn is_cancellable(stream_kind: u8, access: Access) -> bool {
         kind::SUBMIT_PACKAGE | kind::SUBMIT_AND_WATCH | kind::SUBMIT_BUNDLE => false,
         // A message counts against its sender until the ledger has handled it.
         kind::LEDGER => false,
-        kind::GET_SHARD | kind::COPY_SHARDS => true,
+        kind::GET_SHARD | kind::COPY_SHARDS | kind::REPAIR_SHARDS => true,
         _ => access == Access::Anyone,
     }
 }
@@ -57,6 +58,7 @@ pub struct Server {
     pub assurer: Arc<Assurer>,
     pub relay: Arc<Relay>,
     pub reads: Reads,
+    pub repair: Arc<Repair>,
     pub schedule: Arc<ScheduleFollower>,
     pub synchronizer: Arc<Synchronizer>,
     pub floor_keeper: Arc<FloorKeeper>,
@@ -169,6 +171,7 @@ impl Server {
             guarantor,
             floor_keeper,
             reads,
+            repair,
             retirement,
             schedule,
             synchronizer,
@@ -206,6 +209,7 @@ impl Server {
 
             GetShard: Validators => reads.serve_shard,
             CopyShards: Validators => reads.serve_shard_copies,
+            RepairShards: Validators => repair.serve_request,
             CheckShards: Anyone => reads.serve_shard_check,
             CheckCertified: Anyone => reads.serve_certification_check,
             ListMissingShards: Validators => synchronizer.serve_missing_shards,

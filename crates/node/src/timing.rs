@@ -60,7 +60,7 @@ pub const RELAY_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 // Custody
 
-/// How long a repair may fetch shards.
+/// How long background work may take to fetch one shard or package.
 pub const REPAIR_TIMEOUT: Duration = Duration::from_secs(20);
 /// The first delay after a comparison of listings or a round of seals has failed.
 pub const SYNC_RETRY_DELAY: Duration = Duration::from_millis(250);
@@ -68,9 +68,24 @@ pub const SYNC_RETRY_DELAY: Duration = Duration::from_millis(250);
 pub const COPY_HEDGE_DELAY: Duration = Duration::from_secs(1);
 /// A batch is one commit, which live shards may wait behind, so it is short.
 pub const HANDOVER_BATCH_DURATION: Duration = Duration::from_millis(50);
+/// A third of the validators may poll all others at once, about their missing shards or expired roots.
+/// Such polls of all validators together send at most this many queries per slot.
+const POLL_QUERIES_PER_SLOT: u32 = 12_288;
 /// A third of the validators may read seals at once, so the time between a validator's queries grows
 /// with V squared: 21 ms at 1,023.
 pub const QUERY_INTERVAL_PER_PAIR: Duration = Duration::from_nanos(20);
+
+// Repair
+
+/// How long a repairer may download the shards of one batch.
+pub const REPAIR_DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(60);
+/// How long the first repairer may take beyond its quiet periods. It covers a few of the largest
+/// batches at the default `repair_mbit`.
+pub const REPAIR_SERVICE_TIMEOUT: Duration = Duration::from_secs(12);
+/// How long repair avoids a peer that has failed.
+pub const REPAIR_PEER_PENALTY: Duration = Duration::from_secs(60);
+/// Validators that return together learn their guarantees over a time that grows with their number.
+const REPAIR_QUIET_PERIOD_PER_VALIDATOR: Duration = Duration::from_millis(5);
 
 // Chain
 
@@ -174,8 +189,12 @@ pub struct Timing {
     pub scatter_linger: Duration,
     /// The least time between two commits of few pushed shards, beyond a short burst.
     pub commit_interval: Duration,
+    /// The mean time between two queries of the polls for holders, or for expired roots.
+    pub poll_query_interval: Duration,
     /// How long a repaired shard waits for others to share its commit.
     pub repair_commit_delay: Duration,
+    /// How long a repairer waits for another request for a package: 5 s at 1,023 validators.
+    pub repair_quiet_period: Duration,
     /// From signing a package until its scatter has normally ended and the CPU is idle.
     pub prefault_delay: Duration,
 }
@@ -208,7 +227,10 @@ impl Timing {
             scatter_timeout: slot * SCATTER_SLOTS,
             scatter_linger: slot * 2,
             prefault_delay: slot / 3,
+            poll_query_interval: slot * parameters.validator_count.into() / POLL_QUERIES_PER_SLOT,
             repair_commit_delay: slot / 4,
+            repair_quiet_period: REPAIR_QUIET_PERIOD_PER_VALIDATOR
+                * parameters.validator_count.into(),
             commit_interval: match parameters.validator_count {
                 ..MIN_PACED_VALIDATOR_COUNT => Duration::ZERO,
                 _ => MAX_COMMIT_INTERVAL.min(slot / 100),

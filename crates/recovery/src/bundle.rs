@@ -3,9 +3,7 @@
 use std::pin::Pin;
 
 use bytes::Bytes;
-use coreguard_coding::{
-    Commitment, EncodedPackage, Exports, Shard, verify_bundle_shard, verify_encoding,
-};
+use coreguard_coding::{Commitment, Exports, Shard, verify_bundle_shard, verify_encoding};
 use coreguard_protocol::{
     SEGMENT_LEN, VerifiedGuarantee,
     messages::{MAX_JUSTIFICATION_LEN, ShardRequest},
@@ -32,7 +30,6 @@ const MAX_CONCURRENT_LEN: usize = 256 << 10;
 pub(crate) struct Rebuilt {
     pub bundle: Bytes,
     exports: Exports,
-    encoded: EncodedPackage,
 }
 
 impl Recovery {
@@ -87,19 +84,6 @@ impl Recovery {
             self.collect(candidates, fetch.deadline.clone(), request).await.into_values().next();
         let package = guarantee.package_hash();
         shard.ok_or(Error::Unavailable { package, actual: 0, required: 1 })
-    }
-
-    /// Returns shard `shard_index` of `guarantee` by rebuilding the package, which downloads R
-    /// times as much as [`Self::copy_shard`].
-    pub async fn reconstruct_shard(
-        &self,
-        guarantee: &VerifiedGuarantee,
-        shard_index: u16,
-        options: FetchOptions,
-    ) -> Result<Shard, Error> {
-        self.check_shard_index(shard_index)?;
-        let encoded = self.rebuild_package(guarantee, &Fetch::start(options)).await?.encoded;
-        Ok(encoded.copy_shard(shard_index).expect("shard_index was checked"))
     }
 
     fn check_shard_index(&self, index: u16) -> Result<(), Error> {
@@ -251,9 +235,9 @@ async fn check_encoding(
 ) -> Result<Rebuilt, Error> {
     let package = guarantee.package_hash();
     run_blocking(fetch.select_pool(Pool::Long), move || {
-        let encoded = verify_encoding(&commitment, &bundle, &exports)
+        verify_encoding(&commitment, &bundle, &exports)
             .map_err(|_| Error::InvalidEncoding { package })?;
-        Ok(Rebuilt { bundle, exports, encoded })
+        Ok(Rebuilt { bundle, exports })
     })
     .await
 }

@@ -78,6 +78,9 @@ define_methods! {
     GetShard = GET_SHARD: Small<ShardRequest> => (Data, Data, Justification);
     /// It has one reply per position.
     CopyShards = COPY_SHARDS: Positions => Encoded<Option<ShardParts>, MAX_DATA_LEN>;
+    /// It has one reply per target.
+    RepairShards = REPAIR_SHARDS:
+        Encoded<RepairRequest, MAX_REPAIR_REQUEST_LEN> => Encoded<RepairReply, MAX_DATA_LEN>;
     CheckShards = CHECK_SHARDS: Positions => Encoded<Vec<bool>, MAX_POSITIONS_LEN>;
     CheckCertified = CHECK_CERTIFIED: Positions => Encoded<Vec<bool>, MAX_POSITIONS_LEN>;
     ListMissingShards = LIST_MISSING_SHARDS:

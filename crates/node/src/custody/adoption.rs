@@ -29,7 +29,8 @@ impl Synchronizer {
         let guarantee = outcome?.guarantee;
         let peer = call.request.peer;
         call.finish();
-        self.transfers.pulls.run(peer, || self.pull_announced_shard(guarantee)).await;
+        // This is live traffic. After any failure the shard is missing, so repair takes over.
+        self.transfers.pulls.run(peer, || self.copy_shard(&guarantee, TrafficClass::Shards)).await;
         Ok(())
     }
 

@@ -9,7 +9,7 @@ use coreguard_protocol::{
     messages::{
         ExpiredKey, GuaranteeKey, HoldingsRequest, ListPosition, ListRequest,
         MAX_GUARANTEES_PER_KEY, MAX_HOLDINGS, MAX_LISTED_GUARANTEES, MAX_REQUESTED_POSITIONS,
-        SealScope, SegmentShardsRequest, ShardRequest, SurveyRequest,
+        SealScope, SegmentShardsRequest, ShardParts, ShardRequest, SurveyRequest,
     },
 };
 use coreguard_store::{Key, Position, ShardData, Store, StoredRecord, Summary};
@@ -248,6 +248,18 @@ impl Catalog {
             shard: Shard { bundle_shard, segment_shards, justification },
             digest,
         })
+    }
+
+    /// Returns the shard at `position`, unless it is absent or damaged.
+    pub fn read_shard_at(
+        &self,
+        position: ListPosition,
+    ) -> Result<Option<ShardParts>, RequestError> {
+        match self.find_at(position)?.map(|record| self.read_shard(&record)) {
+            Some(Ok(stored)) => Ok(Some(stored.shard.into())),
+            Some(Err(error)) if error.0.reason == Reason::LocalFailure => Err(error),
+            Some(Err(_)) | None => Ok(None),
+        }
     }
 
     /// Reads the shard of `report_hash`, to check that it is still intact.

@@ -1,12 +1,11 @@
 //! Which shards this validator lacks, counted from the store's index.
 //!
 //! The counts are a cache of the index, one per anchor slot. A start counts every slot, and later
-//! only those that the store reports as changed. So they are right after any restart, and handover
-//! and repair need no cursor of their own.
+//! only those that the store reports as changed. So they are right after any restart, and repair
+//! needs no cursor of its own.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    future::ready,
     mem,
     ops::Range,
     time::Duration,
@@ -34,13 +33,6 @@ use crate::request::{Call, RequestError};
 /// One job scans the index for about 10 ms at full load.
 const SLOTS_PER_SCAN: Slot = 256;
 
-/// A task that works through the missing shards.
-#[derive(Clone, Copy)]
-pub enum Queue {
-    Handover,
-    Repair,
-}
-
 #[derive(Default)]
 pub struct Inventory {
     /// Held during a refresh.
@@ -63,8 +55,8 @@ struct State {
     /// Anchor slots without a missing shard have no entry.
     missing_counts: BTreeMap<Slot, usize>,
     total_count: usize,
-    /// The anchor slots that each [`Queue`] has yet to visit.
-    queues: [BTreeSet<Slot>; 2],
+    /// The anchor slots that repair has yet to visit.
+    queue: BTreeSet<Slot>,
     /// The anchor slots that had an unsure report before the last count, which may be stored since.
     unsure_slots: BTreeSet<Slot>,
     /// `None` until every slot has been counted.
@@ -88,7 +80,7 @@ impl State {
             let slot = group[0].anchor_slot;
             self.missing_counts.insert(slot, group.len());
             if old_counts.get(&slot).is_none_or(|&old_count| old_count < group.len()) {
-                self.queues.iter_mut().for_each(|queue| _ = queue.insert(slot));
+                self.queue.insert(slot);
             }
         }
         self.total_count += missing.len();
@@ -162,9 +154,9 @@ impl Inventory {
     }
 
     /// Queues every anchor slot that has a missing shard.
-    pub(super) fn refill(&self, queue: Queue) {
+    pub(super) fn refill(&self) {
         let mut state = self.state.lock();
-        state.queues[queue as usize] = state.missing_counts.keys().copied().collect();
+        state.queue = state.missing_counts.keys().copied().collect();
     }
 
     /// Makes the next refresh count the anchor slots of `positions`.
@@ -182,7 +174,7 @@ impl Inventory {
         self.verdicts.lock().retain_missing(0..anchor_end, &[]);
         let mut state = self.state.lock();
         state.remove_counts(0..anchor_end);
-        state.queues.iter_mut().for_each(|queue| *queue = queue.split_off(&anchor_end));
+        state.queue = state.queue.split_off(&anchor_end);
     }
 }
 
@@ -239,7 +231,8 @@ impl Synchronizer {
         let (progress, slot) = (&self.custody.progress, self.chain.get_current_slot());
         // A pass refreshes the inventory before it publishes its progress, so that is read first.
         let unsynced_slots = progress.get_settled_end()..progress.get_first_synced_anchor(slot);
-        let summary = self.inventory.state.lock().summary;
+        let is_indexed = self.custody.catalog.check_index().is_ok();
+        let summary = self.inventory.state.lock().summary.filter(|_| is_indexed);
         let mut ranges = self.inventory.cover_incomplete_slots(MAX_INCOMPLETE_RANGE_COUNT - 2);
         ranges.push(summary.map_or(0..Slot::MAX, |_| unsynced_slots));
         ranges.push(self.custody.get_unanswered_slots());
@@ -294,31 +287,23 @@ impl Synchronizer {
         if state.total_count == 0 {
             self.transfers.throughput.lock().clear_sample();
         }
-        if !state.queues[Queue::Repair as usize].is_empty() {
+        if !state.queue.is_empty() {
             inventory.slot_queued.notify_one();
         }
         Ok(())
     }
 
-    /// Empties `queue`, and yields its missing shards anchored before `anchor_end`, newest first.
-    /// A slot that is queued meanwhile goes ahead of older ones. It ends early if no shard can be
-    /// stored.
-    pub(super) fn drain_missing(
-        &self,
-        queue: Queue,
-        anchor_end: Slot,
-    ) -> impl Stream<Item = ListPosition> {
+    /// Empties the queue, and yields its missing shards, newest first. A slot that is queued meanwhile
+    /// goes ahead of older ones. It ends early if no shard can be stored.
+    pub(super) fn drain_missing(&self) -> impl Stream<Item = ListPosition> {
         let slots = std::iter::from_fn(move || {
             self.can_store_shards().then_some(())?;
-            self.inventory.state.lock().queues[queue as usize].pop_last()
+            self.inventory.state.lock().queue.pop_last()
         });
-        stream::iter(
-            slots.filter(move |slot| (self.get_first_repaired_anchor()..anchor_end).contains(slot)),
-        )
-        // After an error, the next refill queues the slot again.
-        .then(move |slot| self.list_missing(slot..slot + 1))
-        .flat_map(|missing| stream::iter(missing.unwrap_or_default()))
-        .filter(|&position| ready(!self.custody.seals.is_withdrawn(position)))
+        stream::iter(slots.filter(move |&slot| slot >= self.get_first_repaired_anchor()))
+            // After an error, the next refill queues the slot again.
+            .then(move |slot| self.list_missing(slot..slot + 1))
+            .flat_map(|missing| stream::iter(missing.unwrap_or_default()))
     }
 
     pub(super) fn can_store_shards(&self) -> bool {

@@ -11,12 +11,16 @@
 //! | `saved_scan` | Lets a start resume a scan of the stored reports |
 //! | `cache` | Keeps the whole data of packages that this validator signed |
 //! | `synchronizer` | Runs the tasks that compare the store with those of peers, and mend it |
+//! | `backlog` | Tells `repair` which shards are missing, and which are `awaited`, and stores them |
 //! | `retirement` | Decides whether this validator may stop after its replacement |
 //! | `release` | Records which of its own predecessors have stopped or are lost |
 //! | `progress` | Records how far those tasks have come |
 
 mod admission;
 mod adoption;
+mod awaited;
+mod backlog;
+mod bandwidth;
 mod cache;
 mod catalog;
 mod certification;
@@ -40,7 +44,6 @@ mod recent;
 mod record;
 mod recoverability;
 mod release;
-mod repair;
 mod restoration;
 mod retirement;
 mod revalidation;
@@ -67,15 +70,19 @@ use parking_lot::Mutex;
 use tokio::time::sleep;
 
 use self::{
-    cache::PackageCache, ingest::Ingest, overtaken::SkippedSlots, release::Releases, seals::Closure,
+    awaited::AwaitedShards, cache::PackageCache, ingest::Ingest, overtaken::SkippedSlots,
+    release::Releases, seals::Closure,
 };
 pub use self::{
+    backlog::{Backlog, MissingShard, RepairFailure},
+    bandwidth::{Bandwidth, Beneficiary},
     catalog::Catalog,
     progress::SyncProgress,
     record::{AssurableShard, decode_guarantee},
     retirement::{Retirement, VerifiedHandover},
     seals::Seals,
     synchronizer::Synchronizer,
+    transfers::{Claim, Claims, get_total_len},
     verifier::{Arrival, Origin},
 };
 use crate::{chain::Chain, events::EventSender, limits::LoadMonitor, supervisor::Supervisor};
@@ -114,6 +121,7 @@ pub struct Custody {
     pub catalog: Catalog,
     pub seals: Arc<Seals>,
     pub cache: PackageCache,
+    pub awaited_shards: AwaitedShards,
     pub progress: Arc<SyncProgress>,
     releases: Releases,
     skipped_slots: SkippedSlots,
@@ -150,6 +158,7 @@ impl Custody {
             catalog,
             seals,
             cache: PackageCache::new(cache_bytes),
+            awaited_shards: AwaitedShards::default(),
             progress: Arc::new(progress),
             chain,
             load,

@@ -2,8 +2,8 @@
 //!
 //! A guarantee that was never certified may have fewer than R shards in the whole network. Repair
 //! must not download those again and again, and they must not keep this validator incomplete. So
-//! after one failure it leaves a shard to a poll, which asks every holder, for many shards at
-//! once, only whether it has its own.
+//! after a failure it backs off, and a poll asks every holder, for many shards at once, only whether
+//! it has its own.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -26,8 +26,10 @@ use crate::request::RequestError;
 /// Further shards stay missing, and repair tries them again.
 const MAX_VERDICT_COUNT: usize = 65_536;
 const CONCURRENT_QUERY_COUNT: usize = 32;
-/// Polls add at most one part in this many to `repair_requests_per_slot`.
-const REQUEST_RATE_DIVISOR: u32 = 4;
+/// Polls cover few shards, so repair also tries an undecided one again. The delay doubles up to
+/// `MAX_RETRY_SLOTS`.
+const FIRST_RETRY_SLOTS: Slot = 4;
+const MAX_RETRY_SLOTS: Slot = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Verdict {
@@ -79,6 +81,8 @@ impl Verdict {
 pub struct Verdicts {
     /// Each verdict, with the time at which its next poll is due.
     entries: BTreeMap<ListPosition, (Verdict, Option<Instant>)>,
+    /// When repair may try each of `entries` again if it is undecided, and that delay in slots.
+    retries: BTreeMap<ListPosition, (Instant, Slot)>,
     /// The anchor slots of new entries. The inventory recounts them, in case a push has won a race.
     pub new_slots: BTreeSet<Slot>,
 }
@@ -89,11 +93,28 @@ impl Verdicts {
     }
 
     /// Records the `verdict` of a failed repair. An undecided shard is polled at once.
-    pub fn insert(&mut self, position: ListPosition, verdict: Verdict) {
-        if self.entries.len() < MAX_VERDICT_COUNT || self.entries.contains_key(&position) {
+    pub fn insert(&mut self, position: ListPosition, verdict: Verdict, slot_duration: Duration) {
+        let has_room = self.entries.len() < MAX_VERDICT_COUNT;
+        // A poll or a withdrawal during the attempt knows more than its failure.
+        if self.get(position).map_or(has_room, |old_verdict| !old_verdict.is_unrecoverable()) {
             let due_time = (verdict == Verdict::Undecided).then(Instant::now);
             self.entries.insert(position, (verdict, due_time));
             self.new_slots.insert(position.anchor_slot);
+            let delay_slots = (self.retries.get(&position))
+                .map_or(FIRST_RETRY_SLOTS, |&(_, slots)| MAX_RETRY_SLOTS.min(2 * slots));
+            self.retries
+                .insert(position, (Instant::now() + slot_duration * delay_slots, delay_slots));
+        }
+    }
+
+    /// Returns whether repair may have the shard at `position` rebuilt now.
+    pub fn may_rebuild(&self, position: ListPosition) -> bool {
+        match self.get(position) {
+            None | Some(Verdict::Recoverable) => true,
+            Some(Verdict::Undecided) => {
+                self.retries.get(&position).is_none_or(|&(time, _)| time <= Instant::now())
+            }
+            Some(_) => false,
         }
     }
 
@@ -102,7 +123,9 @@ impl Verdicts {
         let is_held = |position: &ListPosition, _: &mut _| {
             missing.binary_search_by(|other| position.cmp(other)).is_err()
         };
-        self.entries.extract_if(to_positions(anchors), is_held).for_each(drop);
+        for (position, _) in self.entries.extract_if(to_positions(anchors), is_held) {
+            self.retries.remove(&position);
+        }
     }
 
     /// Makes the verdicts of `missing` agree with the withdrawn reports of `closure`.
@@ -112,6 +135,7 @@ impl Verdicts {
                 self.entries.insert(*position, (Verdict::Withdrawn, None));
             } else if self.get(*position) == Some(Verdict::Withdrawn) {
                 self.entries.remove(position);
+                self.retries.remove(position);
             }
         }
     }
@@ -161,14 +185,14 @@ enum Presence {
 impl Synchronizer {
     pub(super) async fn poll_holders(self: Arc<Self>) {
         let parameters = self.chain.parameters();
-        let request_count = u32::from(parameters.validator_count) * REQUEST_RATE_DIVISOR;
+        let pause = self.chain.timing.poll_query_interval * parameters.validator_count.into();
         loop {
             sleep(parameters.slot_duration()).await;
             let slot = self.chain.get_current_slot();
             let positions = self.inventory.verdicts.lock().select_due();
             if let Some(own_index) = self.chain.get_own_index().filter(|_| !positions.is_empty()) {
                 self.update_verdicts(&positions, own_index, slot).await;
-                sleep(self.get_request_interval() * request_count).await;
+                sleep(pause).await;
             }
         }
     }

@@ -15,6 +15,7 @@ use std::{
     sync::Arc,
 };
 
+use coreguard_network::TrafficClass;
 use coreguard_protocol::{
     ChainView, Decision, Parameters, PeerDetails, Slot,
     messages::{ListPosition, MAX_REQUESTED_POSITIONS},
@@ -228,10 +229,11 @@ impl Synchronizer {
         }
         let mut withdrawn = Vec::new();
         for guarantee in self.select_unrecoverable(guarantees).await {
+            self.load.pace_background(1).await;
             // A signer that still has the package in memory can supply every shard.
-            let position = ListPosition::from(&guarantee);
-            let verdict = self.repair(position, Lookup::ShardMissing(guarantee)).await;
-            withdrawn.extend(verdict.map(|_| position));
+            if !self.copy_shard(&guarantee, TrafficClass::Background).await {
+                withdrawn.push(ListPosition::from(&guarantee));
+            }
         }
         if withdrawn.is_empty() {
             return Ok(());

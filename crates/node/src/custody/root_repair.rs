@@ -18,7 +18,7 @@ use futures::{StreamExt, stream};
 use tokio::time::sleep;
 
 use super::{
-    Catalog, Synchronizer,
+    Beneficiary, Catalog, Synchronizer,
     catalog::to_store_key,
     parents::{CORE_SLOTS_PER_SEARCH_STEP, MAX_REPORT_COUNT, iterate_parent_hashes},
     progress::ROOT_REPAIR_STATE,
@@ -30,8 +30,6 @@ use crate::{
     timing::{PEER_REQUEST_TIMEOUT, REPAIR_TIMEOUT},
 };
 
-/// This adds at most one part in this many to `repair_requests_per_slot`.
-const REQUEST_RATE_DIVISOR: u32 = 4;
 /// The delay between attempts doubles from one slot.
 const MAX_ATTEMPT_COUNT: u32 = 16;
 /// The dependencies of several packages share a poll, and one package can have 3,072.
@@ -234,7 +232,7 @@ impl Synchronizer {
         }
         // The fetch may have to decode the bundle.
         self.pace_root_requests(self.chain.parameters().recovery_threshold(), pacer).await;
-        self.wait_for_bandwidth(child.report().package_spec.len as usize).await;
+        self.bandwidth.acquire(Beneficiary::Own, child.report().package_spec.len as usize).await;
         let options = FetchOptions { timeout: REPAIR_TIMEOUT, ..FETCH_OPTIONS };
         let package = self.recovery.fetch_package_header(child, options).await;
         let mut keys = package.or(Err(Reason::NotFound))?.list_dependencies();
@@ -311,7 +309,7 @@ impl Synchronizer {
 
     async fn pace_root_requests(&self, request_count: usize, pacer: &Pacer) {
         self.load.pace_background(request_count).await;
-        let cost = self.get_request_interval() * REQUEST_RATE_DIVISOR * request_count as u32;
+        let cost = self.chain.timing.poll_query_interval * request_count as u32;
         pacer.wait_for_turn(cost).await;
     }
 }

@@ -15,9 +15,9 @@
 //! | `certification` | Records which reports had a quorum of holders |
 //! | `adoption` | Obtains announced and damaged guarantees |
 //! | `inventory` | Counts the stored guarantees that lack their shard |
-//! | `handover` | Copies those shards in bulk from the index's earlier holders |
-//! | `repair` | Copies or reconstructs them one by one |
-//! | `transfers` | Limits the rate of both |
+//! | `handover` | Lists the index's earlier holders, from which `repair` copies those shards |
+//! | `transfers` | Looks missing shards up and stores them, and measures their `throughput` |
+//! | `bandwidth` | Enforces `repair_mbit` |
 //! | `recoverability` | Finds the shards that nobody can supply |
 //! | `parents` | Keeps some of the packages whose hashes stored reports name |
 //! | `root_repair` | Copies the missing roots of expired packages on which stored ones depend |
@@ -27,7 +27,7 @@ use std::sync::Arc;
 
 use coreguard_recovery::Recovery;
 
-use super::{Custody, inventory::Inventory, transfers::Transfers};
+use super::{Bandwidth, Custody, inventory::Inventory, transfers::Transfers};
 use crate::{
     Settings,
     chain::{Chain, Peers},
@@ -44,6 +44,7 @@ pub struct Synchronizer {
     pub settings: Arc<Settings>,
     pub inventory: Inventory,
     pub transfers: Transfers,
+    pub bandwidth: Bandwidth,
 }
 
 impl Synchronizer {
@@ -60,8 +61,6 @@ impl Synchronizer {
         supervisor.spawn_service("divergences", this.clone().announce_divergences());
         supervisor.spawn_service("announced slots", this.clone().revisit_announced_slots());
         supervisor.spawn_service("certification", this.clone().count_certified());
-        supervisor.spawn_service("repair", this.clone().repair_shards());
-        supervisor.spawn_service("handover", this.clone().copy_from_predecessors());
         supervisor.spawn_service("recoverability", this.clone().poll_holders());
         supervisor.spawn_service("parents", this.clone().keep_parents());
         supervisor.spawn_service("root repair", this.clone().repair_expired_roots());

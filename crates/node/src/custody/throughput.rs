@@ -17,7 +17,7 @@ pub struct Amount {
 }
 
 impl Amount {
-    fn add(&mut self, other: Self) {
+    pub fn add(&mut self, other: Self) {
         self.shard_count += other.shard_count;
         self.len += other.len;
     }

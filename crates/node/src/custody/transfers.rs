@@ -1,10 +1,11 @@
-//! What handover and repair share: the download rate, and the shards in progress.
+//! Looks missing shards up, and stores those that arrive other than by a push.
 
 use std::{collections::BTreeSet, time::Duration};
 
 use coreguard_coding::Shard;
-use coreguard_network::get_transfer_time;
+use coreguard_network::TrafficClass;
 use coreguard_protocol::{Reason, VerifiedGuarantee, messages::ListPosition};
+use coreguard_recovery::{FetchOptions, Source};
 use coreguard_runtime::{Pool, RateLimiter, run_blocking};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
@@ -15,26 +16,22 @@ use super::{
     record::decode_guarantee,
     throughput::{Amount, Throughput},
 };
-use crate::{limits::PeerTurns, request::RequestError};
+use crate::{limits::PeerTurns, request::RequestError, timing::REPAIR_TIMEOUT};
 
 #[derive(Default)]
 pub struct Transfers {
-    /// The shards that are being downloaded.
-    pub(super) claims: Claims,
-    /// Enforces `repair_requests_per_slot`.
-    pub(super) requests: Pacer,
+    /// The shards that are being copied from their signers.
+    claims: Claims,
     /// A pull reserves memory that imports share, and its announcer may never answer.
     pub(super) pulls: PeerTurns,
     /// Held during a round of `admission`.
     pub(super) round_lock: tokio::sync::Mutex<()>,
     pub(super) divergences: Mutex<Divergences>,
-    /// Enforces `repair_mbit`.
-    bandwidth: Pacer,
     pub(super) throughput: Mutex<Throughput>,
 }
 
 impl Transfers {
-    /// Returns the length of all shards and proofs that handover and repair have stored.
+    /// Returns the length of all shards and proofs that repair has stored.
     pub fn get_restored_bytes(&self) -> u64 {
         self.throughput.lock().restored.len
     }
@@ -107,43 +104,54 @@ impl Synchronizer {
         Ok(lookups)
     }
 
-    /// Runs `download` once `repair_mbit` allows `expected_len` more bytes. What counts against
-    /// the rate in the end is the length of the shards that it returns.
-    pub(super) async fn download_paced<E>(
+    /// Copies the shard of `guarantee` from a signer's cache or another holder of this index, unless it
+    /// is held or being copied. Returns false if they do not supply it.
+    pub(super) async fn copy_shard(
         &self,
-        expected_len: usize,
-        download: impl Future<Output = Result<Vec<(VerifiedGuarantee, Shard)>, E>>,
-    ) -> Result<Vec<(VerifiedGuarantee, Shard)>, E> {
-        self.wait_for_bandwidth(expected_len).await;
-        let result = download.await;
-        let [old_cost, new_cost] = [expected_len, result.as_deref().map_or(0, get_total_len)]
-            .map(|len| get_transfer_time(len, self.settings.repair_mbit.get()));
-        let (now, mut limiter) = (Instant::now(), self.transfers.bandwidth.0.lock());
-        limiter.reserve(now, new_cost);
-        limiter.refund(now, old_cost);
-        result
+        guarantee: &VerifiedGuarantee,
+        class: TrafficClass,
+    ) -> bool {
+        let position = ListPosition::from(guarantee);
+        let Some(_claim) = self.transfers.claims.try_claim(position) else { return true };
+        let lookups = self.look_up(vec![position]).await.unwrap_or_default();
+        let (Some(own_index), [Lookup::ShardMissing(_) | Lookup::GuaranteeMissing]) =
+            (self.chain.get_own_index(), &lookups[..])
+        else {
+            return true;
+        };
+        let index = self.chain.parameters().get_shard_index(guarantee.core(), own_index);
+        let options = FetchOptions { source: Source::Any, class, timeout: REPAIR_TIMEOUT };
+        let Ok(shard) = self.recovery.copy_shard(guarantee, index, options).await else {
+            return false;
+        };
+        // After a local failure the shard is still missing, and is tried again.
+        self.store_shards(vec![(guarantee.clone(), shard)]).await;
+        true
     }
 
-    pub(super) async fn wait_for_bandwidth(&self, len: usize) {
-        let cost = get_transfer_time(len, self.settings.repair_mbit.get());
-        self.transfers.bandwidth.wait_for_turn(cost).await;
-    }
-
-    /// Stores the valid ones of `shards`, and returns the first reason for which one was refused.
+    /// Stores the valid ones of `shards`, whose guarantees are stored already. Returns one result for each.
     pub(super) async fn store_shards(
         &self,
         shards: Vec<(VerifiedGuarantee, Shard)>,
-    ) -> Result<(), RequestError> {
-        let amount =
-            Amount { shard_count: shards.len() as u64, len: get_total_len(&shards) as u64 };
+    ) -> Vec<Result<(), RequestError>> {
+        let lens = Vec::from_iter(shards.chunks(1).map(get_total_len));
         let arrivals =
             shards.into_iter().map(|(guarantee, shard)| Arrival::new(guarantee, Some(shard)));
-        // Their guarantees are stored already.
-        let outcomes = self.custody.ingest.store_all(Origin::Admitted, arrivals.collect()).await?;
-        self.refresh_inventory().await?;
-        outcomes.into_iter().try_for_each(|outcome| outcome.map(drop))?;
+        let results =
+            match self.custody.ingest.store_all(Origin::Admitted, arrivals.collect()).await {
+                Ok(outcomes) => {
+                    Vec::from_iter(outcomes.into_iter().map(|outcome| outcome.map(drop)))
+                }
+                Err(reason) => vec![Err(reason.into()); lens.len()],
+            };
+        let mut amount = Amount::default();
+        for (len, _) in lens.into_iter().zip(&results).filter(|(_, result)| result.is_ok()) {
+            amount.add(Amount { shard_count: 1, len: len as u64 });
+        }
         self.transfers.throughput.lock().record_commit(Instant::now(), amount);
-        Ok(())
+        // After an error, the store's maintenance refreshes it.
+        let _ = self.refresh_inventory().await;
+        results
     }
 }
 

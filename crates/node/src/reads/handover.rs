@@ -90,11 +90,7 @@ fn read_shards(
 ) -> Result<Vec<Option<ShardParts>>, RequestError> {
     let (mut shards, mut job_len) = (Vec::new(), 0);
     for position in positions {
-        let parts = match catalog.find_at(position)?.map(|record| catalog.read_shard(&record)) {
-            Some(Ok(stored)) => Some(ShardParts::from(stored.shard)),
-            Some(Err(error)) if error.0.reason == Reason::LocalFailure => return Err(error),
-            Some(Err(_)) | None => None,
-        };
+        let parts = catalog.read_shard_at(position)?;
         job_len += parts.encoded_size();
         shards.push(parts);
         if job_len >= MAX_JOB_LEN {

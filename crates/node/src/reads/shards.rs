@@ -7,10 +7,11 @@ use coreguard_coding::{Shard, justify_bundle_shard, justify_segment_shards};
 use coreguard_protocol::{
     Reason, Slot, codec,
     messages::{
-        MAX_JUSTIFICATION_LEN, MAX_REQUESTED_SEGMENT_SHARDS, SegmentShardsRequest, ShardRequest,
-        kind,
+        GuaranteeKey, MAX_JUSTIFICATION_LEN, MAX_REQUESTED_SEGMENT_SHARDS, SegmentShardsRequest,
+        ShardRequest, kind,
     },
 };
+use coreguard_recovery::LocalSource;
 use coreguard_request::{
     Method,
     format::Format,
@@ -48,14 +49,23 @@ impl Reads {
         read.reply(&(bundle_shard, segment_shards, justification)).await
     }
 
-    /// Serves CE 206: repeats an assurance, after checking that the shard is still intact.
+    /// Serves CE 206: repeats an assurance, after checking that the shard is still intact. A builder waits
+    /// for it, so a missing shard is repaired first.
     pub async fn serve_assurance(
         &self,
         mut call: Call<'_, GetAssurance>,
     ) -> Result<(), RequestError> {
         let report_hash = call.receive().await?;
         let read = self.start_read(call);
-        let shard = read.run_job(move |catalog| catalog.check_shard(report_hash)).await?;
+        let custody = self.custody.clone();
+        let check_shard = move |catalog: &Catalog| {
+            catalog.check_shard(report_hash).inspect_err(|_| {
+                for guarantee in custody.find_guarantees(GuaranteeKey::Report(report_hash)) {
+                    custody.awaited_shards.insert((&guarantee).into());
+                }
+            })
+        };
+        let shard = read.run_job(check_shard).await?;
         read.reply(&self.signer.sign_assurance(&shard)?).await
     }
 

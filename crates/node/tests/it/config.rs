@@ -51,7 +51,8 @@ fn empty_data_directory_is_refused() {
 #[test]
 fn experiment_controls_of_earlier_releases_are_accepted_and_ignored() {
     let file = tempfile::NamedTempFile::new().unwrap();
-    let controls = "[settings]\nimport_path = \"shards\"\nis_hedging_enabled = false";
+    let controls = "[settings]\nimport_path = \"shards\"\nis_hedging_enabled = false\n\
+                    repair_requests_per_slot = 200";
     std::fs::write(&file, read_sample().replace("[settings]", controls)).unwrap();
     let settings = Config::load(file.path()).unwrap().settings;
     assert_eq!((settings.import_path, settings.is_hedging_enabled), (ImportPath::Any, true));

@@ -96,6 +96,8 @@ pub const GET_PACKAGE: u8 = 247;
 
 /// `-> FIN`, `<- CustodyStatus`.
 pub const GET_CUSTODY_STATUS: u8 = 230;
+/// `-> RepairRequest`, then `<- RepairReply` for each target, between validators.
+pub const REPAIR_SHARDS: u8 = 216;
 /// `-> FIN`, `<- RepairStatus`.
 pub const GET_REPAIR_STATUS: u8 = 217;
 /// `-> [ListPosition]`, then `<- Option<ShardParts>` for each position, between validators.

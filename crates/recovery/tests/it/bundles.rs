@@ -50,7 +50,7 @@ async fn every_reader_sees_an_invalid_encoding() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_shard_is_copied_or_reconstructed() {
+async fn a_shard_is_copied_from_its_holder_or_a_signer() {
     let mut cluster = Cluster::start(12, &[2]);
     let package = cluster.publish(1, 20_000, 5);
     let (guarantee, client) = (&package.guarantee, cluster.create_client().await);
@@ -64,9 +64,8 @@ async fn a_shard_is_copied_or_reconstructed() {
     cluster.set_behavior(&package.guarantors, Behavior::AlterMessages(1.0));
     let result = client.copy_shard(guarantee, index, FROM_ANY).await;
     assert!(matches!(result, Err(Error::Unavailable { .. })));
-    assert_eq!(client.reconstruct_shard(guarantee, index, FROM_ANY).await, expected);
     let out_of_range = Err(Error::ShardIndexOutOfRange { index: 12, shard_count: 12 });
-    assert_eq!(client.reconstruct_shard(guarantee, 12, FROM_ANY).await, out_of_range);
+    assert_eq!(client.copy_shard(guarantee, 12, FROM_ANY).await, out_of_range);
 }
 
 #[tokio::test(start_paused = true)]

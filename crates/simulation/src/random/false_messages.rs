@@ -92,7 +92,7 @@ fn falsify_reply(context: &MessageContext, message: &[u8], rng: &mut impl Rng) -
             let answers: Vec<bool> = codec::decode(message).ok()?;
             codec::encode(&vec![rng.random::<bool>(); answers.len()])
         }
-        kind::COPY_SHARDS => codec::encode(&None::<ShardParts>),
+        kind::COPY_SHARDS | kind::REPAIR_SHARDS => codec::encode(&None::<ShardParts>),
         _ => return None,
     })
 }

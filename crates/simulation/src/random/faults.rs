@@ -461,7 +461,7 @@ fn is_data_reply(context: &MessageContext) -> bool {
         context.kind,
         GET_SHARD..=GET_JUSTIFIED_SEGMENT_SHARDS
             | GET_BUNDLE
-            | GET_SEGMENTS | COPY_IMPORTS
+            | GET_SEGMENTS | COPY_IMPORTS | COPY_SHARDS | REPAIR_SHARDS
             | RELAY_SHARDS | PUSH_SHARDS | PUSH_SHARD_EARLY | SUBMIT_AND_WATCH
             | PUSH_SHARD..=GET_HELD_SEGMENT_SHARDS
     );

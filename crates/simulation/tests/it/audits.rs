@@ -324,7 +324,6 @@ fn restart_before_the_check_for_a_second_child_keeps_the_parents_root() {
 fn expired_parents_beyond_the_matching_rate_are_verified() {
     let mut config = ClusterConfig::new(1, 9);
     config.parameters.retention_slots = 40;
-    config.settings.repair_requests_per_slot = 1.try_into().ok();
     run_with(config, async |cluster| {
         let parents = certify_series(cluster, 4).await;
         cluster.wait_slots(35).await;

@@ -32,11 +32,9 @@ async fn add_successor(cluster: &mut Cluster, validator: ValIndex, epoch_count: 
     successor
 }
 
-/// Leaves `host` one request per slot for repairs of single shards.
 fn limit_repair(cluster: &mut Cluster, host: HostIndex, repair_mbit: u32) {
     let settings = &mut cluster.hosts[usize::from(host)].settings;
     settings.repair_mbit = repair_mbit.try_into().unwrap();
-    settings.repair_requests_per_slot = 1.try_into().ok();
 }
 
 /// Certifies one package with shards of at least `shard_len` bytes in each of `slot_count` slots.
@@ -107,7 +105,7 @@ fn restarted_successor_counts_its_missing_shards_without_peers_and_resumes() {
 }
 
 #[test]
-fn handover_goes_newest_first_at_80_percent_of_repair_mbit_whatever_the_request_limit() {
+fn handover_goes_newest_first_at_80_percent_of_repair_mbit() {
     const SHARD_LEN: usize = 77_000;
     run_until_replacement(6, async |cluster| {
         let packages = certify_shards(cluster, 30, SHARD_LEN).await;
@@ -127,12 +125,13 @@ fn handover_goes_newest_first_at_80_percent_of_repair_mbit_whatever_the_request_
 #[test]
 fn empty_disk_regains_its_newest_shard_before_it_tries_to_copy_the_others() {
     run(async |cluster| {
-        let packages = certify_series(cluster, 20).await;
+        let packages = certify_shards(cluster, 20, 200_000).await;
         cluster.wipe_disk(0);
-        cluster.hosts[0].settings.repair_requests_per_slot = 4.try_into().ok();
+        limit_repair(cluster, 0, 1);
         // This empties every signer's cache.
         cluster.restart(cluster.list_hosts()).await;
         wait_for_shards(cluster, 0, &packages[19..], 2).await;
+        assert!(!cluster.has_shards(0, &packages[..1]));
     });
 }
 
@@ -174,8 +173,7 @@ fn replaced_validator_may_stop_only_once_its_successor_has_every_shard() {
 
         // The successor gets every guarantee and no shard.
         cluster.get_host(successor).behavior.lock().rewrite = Some(Box::new(|context, message| {
-            let is_shard_request = context.kind < 200 || context.kind == kind::COPY_SHARDS;
-            Some(if is_shard_request { vec![0].into() } else { message })
+            Some(if is_shard_kind(context.kind) { vec![0].into() } else { message })
         }));
         cluster.restart([successor]).await;
         cluster.wait_slots(30).await;

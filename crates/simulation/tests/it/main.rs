@@ -33,6 +33,7 @@ mod overload;
 mod peer_budgets;
 mod random;
 mod rebinding;
+mod repair;
 mod repeated_keys;
 mod replaced_validators;
 mod restores;

@@ -2,7 +2,7 @@
 
 #![allow(clippy::unwrap_used, reason = "a panic fails the test")]
 
-use std::{num::NonZero, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use coreguard_client::{Error, PackageBuilder, Source, SubmitOptions};
 use coreguard_protocol::{
@@ -96,12 +96,10 @@ fn build_publication() -> PackageBuilder {
     PackageBuilder::publish("state".into())
 }
 
-/// Returns a configuration with one long epoch, in which a pair stays in one group, and the default
-/// repair rate of 1,023 validators.
+/// Returns a configuration with one long epoch, in which a pair stays in one group.
 fn build_config(validator_count: ValIndex) -> ClusterConfig {
     let mut config = ClusterConfig::new(1, validator_count);
     config.parameters.epoch_slots = 600;
-    config.settings.repair_requests_per_slot = NonZero::new(48);
     config
 }
 

@@ -128,10 +128,8 @@ fn replaced_validator_needs_a_valid_signature_of_a_successor_that_has_the_shards
 
         // Without its requests, the empty disk stays empty.
         cluster.wipe_disk(successor);
-        cluster.get_host(successor).behavior.lock().rewrite = Some(Box::new(|context, message| {
-            let is_shard_request = context.kind < 200 || context.kind == kind::COPY_SHARDS;
-            (!is_shard_request).then_some(message)
-        }));
+        cluster.get_host(successor).behavior.lock().rewrite =
+            Some(Box::new(|context, message| (!is_shard_kind(context.kind)).then_some(message)));
         cluster.restart([successor]).await;
         cluster.wait_slots(4).await;
         assert!(

@@ -859,8 +859,7 @@ fn check_predecessor_without_its_volume(refilling_hosts: &[u16]) {
         let started_hosts = [wiped_hosts, vec![successor]].concat();
         for &host in &started_hosts {
             cluster.get_host(host).behavior.lock().rewrite = Some(Box::new(|context, message| {
-                let is_shard_request = context.kind < 200 || context.kind == kind::COPY_SHARDS;
-                (!is_shard_request || !context.is_initiator).then_some(message)
+                (!is_shard_kind(context.kind) || !context.is_initiator).then_some(message)
             }));
         }
         cluster.restart(started_hosts).await;
@@ -869,10 +868,11 @@ fn check_predecessor_without_its_volume(refilling_hosts: &[u16]) {
         let later = [certify_small(cluster, core).await];
         wait_for_shards(cluster, 2, &later, 4).await;
         // The successor obtains the new shard, and no other.
-        let root = codec::encode(&packages[0].report.package_spec.erasure_root);
+        let names = [packages[0].report.package_spec.erasure_root.0, packages[0].report.hash().0];
         cluster.get_host(successor).behavior.lock().rewrite =
             Some(Box::new(move |context, message| {
-                let is_blocked = context.kind < 200 && message.starts_with(&root);
+                let is_blocked = is_shard_kind(context.kind)
+                    && message.windows(32).any(|bytes| names.iter().any(|name| name == bytes));
                 (!is_blocked).then_some(message)
             }));
         cluster.wait_for_slot(cluster.parameters().get_epoch_start(7)).await;

@@ -214,8 +214,7 @@ fn earlier_pass_does_not_release_a_validator_whose_successor_has_lost_a_shard() 
             }));
             cluster.get_host(successor).behavior.lock().rewrite =
                 Some(Box::new(|context, message| {
-                    let is_shard_request = context.kind < 200 || context.kind == kind::COPY_SHARDS;
-                    (!is_shard_request).then_some(message)
+                    (!is_shard_kind(context.kind)).then_some(message)
                 }));
             cluster.damage_shard(successor, &package);
             if is_restarted {
@@ -393,7 +392,7 @@ fn report_that_is_admitted_after_the_count_of_its_slot_is_not_confirmed() {
         // They admit the report once the third holder is back, but never get a shard.
         for &host in &others {
             cluster.get_host(host).behavior.lock().rewrite = Some(Box::new(|context, message| {
-                (context.kind >= 200 || !context.is_initiator).then_some(message)
+                (!is_shard_kind(context.kind) || !context.is_initiator).then_some(message)
             }));
         }
         cluster.restart([group[2]]).await;

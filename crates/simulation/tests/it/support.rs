@@ -186,6 +186,11 @@ pub async fn wait_for_shards(
     assert!(is_complete.await, "host {host} lacks shards after {max_slots} slots");
 }
 
+/// Returns whether a validator can request its shard on a stream of `stream_kind`.
+pub fn is_shard_kind(stream_kind: u8) -> bool {
+    stream_kind < 200 || [kind::COPY_SHARDS, kind::REPAIR_SHARDS].contains(&stream_kind)
+}
+
 pub fn encode_key(package: &TestPackage) -> Bytes {
     codec::encode(&GuaranteeKey::Package(package.hash()))
 }

@@ -206,10 +206,8 @@ fn predecessor_without_its_volume_may_not_stop_while_its_successor_lacks_shards(
     run_with(ClusterConfig { epoch_count: 2, ..ClusterConfig::new(1, 6) }, async |cluster| {
         let package = certify_small(cluster, 0).await;
         let successor = replace_validators(cluster, &[2]).await[0];
-        cluster.get_host(successor).behavior.lock().rewrite = Some(Box::new(|context, message| {
-            let is_shard_request = context.kind < 200 || context.kind == kind::COPY_SHARDS;
-            (!is_shard_request).then_some(message)
-        }));
+        cluster.get_host(successor).behavior.lock().rewrite =
+            Some(Box::new(|context, message| (!is_shard_kind(context.kind)).then_some(message)));
         cluster.restart([successor]).await;
         cluster.wait_for_slot(cluster.parameters().get_epoch_start(4)).await;
         cluster.wipe_disk(2);

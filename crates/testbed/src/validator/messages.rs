@@ -46,6 +46,8 @@ pub(crate) fn is_data_request(stream_kind: u8) -> bool {
             | GET_BUNDLE
             | GET_SEGMENTS
             | COPY_IMPORTS
+            | COPY_SHARDS
+            | REPAIR_SHARDS
     )
 }
 
