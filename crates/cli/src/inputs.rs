@@ -13,8 +13,8 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use coreguard_client::{Client, ClientConfig};
 use coreguard_protocol::{
-    Network, Parameters, PeerDetails, Receipt, Schedule, Seed, SegmentTreeRoot, Slot, ValIndex,
-    VerifiedGuarantee, WorkPackageHash, WorkReportHash,
+    BLOCK_MS_RANGE, Network, Parameters, PeerDetails, Receipt, Schedule, Seed, SegmentTreeRoot,
+    Slot, ValIndex, VerifiedGuarantee, WorkPackageHash, WorkReportHash,
     hex::parse_hex,
     messages::{GuaranteeKey, MAX_RECORD_LIST_LEN},
 };
@@ -180,6 +180,9 @@ pub struct ParameterArgs {
     /// Lottery tickets per validator and epoch; 0 disables the lottery [default: 2]
     #[arg(long, value_name = "COUNT")]
     pub tickets_per_validator: Option<u8>,
+    /// The time between two blocks of the ledger, which the desired state can change later [default: 1000]
+    #[arg(long, value_name = "MS", value_parser = clap::value_parser!(u32).range(i64::from(*BLOCK_MS_RANGE.start())..=i64::from(*BLOCK_MS_RANGE.end())))]
+    pub block_ms: Option<u32>,
 }
 
 impl ParameterArgs {

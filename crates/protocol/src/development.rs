@@ -3,14 +3,16 @@
 use std::{
     collections::BTreeSet,
     net::SocketAddr,
+    num::NonZero,
     sync::{Arc, LazyLock},
+    thread::available_parallelism,
 };
 
 use jam_std_common::SecretKeyset;
 
 use crate::{
-    AuthorizerHash, CodeHash, Network, NetworkError, Parameters, Public, Roster, ScheduleRecord,
-    Seed, Validator, parameters::MAX_VALIDATOR_COUNT,
+    AuthorizerHash, BLOCK_MS_RANGE, CodeHash, DEFAULT_BLOCK_MS, Network, NetworkError, Parameters,
+    Public, Roster, ScheduleRecord, Seed, Validator, parameters::MAX_VALIDATOR_COUNT,
 };
 
 const AUTHORITY_KEY_ID: u32 = u32::MAX;
@@ -39,6 +41,17 @@ pub fn is_development_key(key: Public) -> bool {
         ids.map(|id| get_seed(id).derive_signing_key().public()).collect()
     });
     KEYS.contains(&key)
+}
+
+/// Returns `block_ms` for a network of which this machine runs `local_count` validators. A block takes
+/// about 10 ms of each validator's CPU time, so a crowded machine makes only one per slot.
+pub fn select_block_ms(parameters: &Parameters, local_count: usize) -> u32 {
+    const MAX_VALIDATORS_PER_CPU: usize = 16;
+    let cpu_count = available_parallelism().map_or(1, NonZero::get);
+    match local_count > MAX_VALIDATORS_PER_CPU * cpu_count {
+        true => parameters.slot_ms.clamp(*BLOCK_MS_RANGE.start(), *BLOCK_MS_RANGE.end()),
+        false => DEFAULT_BLOCK_MS,
+    }
 }
 
 /// Returns a roster in which validator `i` has seed `i` and listens on the `i`-th of `addresses`.

@@ -83,11 +83,16 @@ impl Roster {
 
     /// Returns the time between two blocks of the ledger.
     pub fn get_block_interval(&self) -> Duration {
+        Duration::from_millis(self.get_block_ms().into())
+    }
+
+    /// Returns that time in milliseconds.
+    pub fn get_block_ms(&self) -> u32 {
         let entry = self.iterate_entries(0).find(|entry| entry.0.starts_with(BLOCK_MS_KEY));
         let block_ms = entry.map_or(DEFAULT_BLOCK_MS, |entry| {
             u32::from_le_bytes(entry.0[KEY_LEN..].as_chunks().0[0])
         });
-        Duration::from_millis(block_ms.clamp(*BLOCK_MS_RANGE.start(), *BLOCK_MS_RANGE.end()).into())
+        block_ms.clamp(*BLOCK_MS_RANGE.start(), *BLOCK_MS_RANGE.end())
     }
 
     /// Sets `block_ms`, which must be in [`BLOCK_MS_RANGE`]. The default needs no entry.

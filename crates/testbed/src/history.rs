@@ -6,14 +6,14 @@
 use std::{collections::BTreeMap, fs, io, marker::PhantomData, path::Path};
 
 use coreguard_protocol::{
-    ReportGuarantee, ValIndex, WorkPackageHash, WorkReportHash,
+    Hash, ReportGuarantee, ValIndex, WorkPackageHash, WorkReportHash,
     codec::{Decode, Encode},
     hex::Hex,
 };
 use serde::{Deserialize, Serialize};
 use serde_with::serde_as;
 
-use crate::{tickets::TicketEvent, timebase::Timestamp, usage::Usage};
+use crate::{checker::PackagePrefix, tickets::TicketEvent, timebase::Timestamp, usage::Usage};
 
 /// One entry of a validator's history file, which spans its restarts.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -58,6 +58,8 @@ pub enum ValidatorEvent {
     Counters(Vec<NamedValue>),
     /// Something happened in a lottery.
     Ticket(TicketEvent),
+    /// A block became the validator's head, in `round`. It certifies these packages.
+    BlockFinal { height: u64, hash: Hash, round: u32, certified: Vec<PackagePrefix> },
 }
 
 /// A counter, or a stage and its duration in microseconds.

@@ -13,7 +13,7 @@ use tokio::task::block_in_place;
 use crate::{
     NotRunnable,
     barrier::wait_for_hosts,
-    checker::{ValidatorHistory, check_host},
+    checker::{ValidatorHistory, check_host, wait_for_certifications},
     cluster::{Cluster, Deployment, Layout, Outcome},
     scenario::{Hardware, Overrides, Scenario},
     stand_ins::SamplePlan,
@@ -68,6 +68,10 @@ pub async fn run_scenario(scenario_text: &str, options: &RunOptions) -> anyhow::
         Some(failure) = stand_in_failure => return Err(failure.into()),
     };
     let give_up_time = layout.timebase.get_time(scenario.slots + GIVE_UP_SLOTS);
+    if deployment.sample_groups.is_none() {
+        wait_for_certifications(&layout, clients.packages.iter().map(|record| &record.outcome))
+            .await;
+    }
     wait_for_hosts(&layout, get_time_until(give_up_time)).await;
     tokio::time::sleep(DRAIN_TIME).await;
     let outcome = cluster.stop().await;
@@ -114,8 +118,15 @@ fn summarize_host(
     outcome: Outcome,
     end_time: Timestamp,
 ) -> anyhow::Result<Summary> {
-    let ValidatorHistory { signatures, guarantees, timelines, mut counters, slot_usage, settings } =
-        ValidatorHistory::read(layout)?;
+    let ValidatorHistory {
+        signatures,
+        guarantees,
+        timelines,
+        mut counters,
+        slot_usage,
+        settings,
+        blocks,
+    } = ValidatorHistory::read(layout)?;
     let (mut tallies, guarantees) =
         check_host(layout, &outcome.plan, &clients, guarantees, end_time)?;
     let end_slot = layout.timebase.get_run_slot(end_time);
@@ -128,17 +139,21 @@ fn summarize_host(
     add_counters(&mut counters, tickets.counters.clone());
     let mut injections = outcome.plan.injections;
     injections.retain(|injection| layout.is_hosted(injection.node));
+    let mut packages = Vec::from_iter(clients.packages.into_iter().map(|record| record.outcome));
+    blocks.set_final_times(&mut packages, scenario.cluster.slot_ms);
     Ok(Summary {
         run,
         host_index: layout.host_index,
         host: HostDescription {
             hardware: describe_hardware(&layout.get_network_path())
                 .context("cannot describe the hardware")?,
+            block_ms: layout.schedule.get_last_record().roster.get_block_ms().to_string(),
             commit: env!("COREGUARD_COMMIT").into(),
             cpu_enforcement: outcome.cpu_enforcement,
             link_enforcement: outcome.link_enforcement,
         },
-        packages: clients.packages.into_iter().map(|record| record.outcome).collect(),
+        packages,
+        blocks: blocks.into_blocks(),
         reads: clients.reads.into_iter().map(|record| record.outcome).collect(),
         guarantees,
         signatures,

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use serde_with::serde_as;
 
 use crate::{
-    checker::{Tally, Violation},
+    checker::{BlockSighting, Tally, Violation},
     faults::Injection,
     history::{DiskSample, HolderSample, NamedValue, ResourceSample},
     scenario::{Defect, Overrides},
@@ -35,6 +35,8 @@ pub struct Summary {
     /// Report signatures that left this host's validators.
     pub signatures: Vec<SignatureDeparture>,
     pub timelines: Vec<Timeline>,
+    /// The distinct blocks of this host's validators.
+    pub blocks: Vec<BlockSighting>,
     /// Totals over this host's validators and builders.
     pub counters: BTreeMap<String, u64>,
     pub slot_usage: SlotUsage,
@@ -67,6 +69,7 @@ pub struct RunIdentity {
 pub struct HostDescription {
     pub hardware: String,
     pub commit: String,
+    pub block_ms: String,
     pub cpu_enforcement: String,
     pub link_enforcement: String,
 }
@@ -117,6 +120,8 @@ pub struct PackageOutcome {
     pub guarantee_ms: Option<f64>,
     /// From the due time to the verified receipt.
     pub receipt_ms: Option<f64>,
+    /// From the due time until a validator of this host had the block that certifies it.
+    pub final_ms: Option<f64>,
     /// The hash under which it got its receipt.
     #[serde_as(as = "Option<Hex>")]
     pub receipt_hash: Option<WorkPackageHash>,

@@ -117,7 +117,15 @@ fn create_network(args: CreateArgs) -> Result<Report> {
         args.plan.key.display()
     );
     let describe_error = || format!("{} is invalid", path.display());
-    let state = DesiredState::from_toml(&read_text(path)?).with_context(describe_error)?;
+    let mut state = DesiredState::from_toml(&read_text(path)?).with_context(describe_error)?;
+    if let Some(block_ms) = args.parameters.block_ms {
+        let file_ms = *state.block_ms.get_or_insert(block_ms);
+        ensure!(
+            file_ms == block_ms,
+            "--block-ms is {block_ms}, but {} has block_ms = {file_ms}",
+            path.display()
+        );
+    }
     let validator_count = ValIndex::try_from(state.validators.len()).unwrap_or(ValIndex::MAX);
     let parameters = args.parameters.build_parameters(validator_count, SystemClock.now())?;
     let roster = state.to_roster(&parameters).with_context(describe_error)?;
@@ -219,6 +227,7 @@ fn describe_change(change: Change, rollups: &[Rollup]) -> String {
             let builder = describe_builder(core, authorizer);
             format!("limit {builder} to {packages} packages and {bytes} bytes per slot")
         }
+        Change::SetBlockInterval { block_ms } => format!("make a block every {block_ms} ms"),
         Change::AddProgram(program) => format!("add program {program}"),
         Change::RemoveProgram(program) => format!("remove program {program}"),
         Change::SetAuthority(key) => {
@@ -248,6 +257,7 @@ fn describe_network(network: &Network) -> Report {
         .with("quorum", parameters.quorum())
         .with("recovery_threshold", parameters.recovery_threshold())
         .with("slot_ms", parameters.slot_ms)
+        .with("first_block_ms", network.first_record().roster.get_block_ms())
         .with("rotation_slots", parameters.rotation_slots)
         .with("epoch_slots", parameters.epoch_slots)
         .with("retention_slots", parameters.retention_slots)

@@ -118,6 +118,12 @@ impl Layout {
             existing.retention_slots,
             existing.tickets_per_validator,
         );
+        let block_ms = network.first_record().roster.get_block_ms();
+        ensure!(
+            options.parameters.block_ms.is_none_or(|option| option == block_ms),
+            "{directory} holds a network that was created with --block-ms {block_ms}; omit yours, \
+             and set block_ms in its desired-state.toml"
+        );
         let ports = Ports::reserve_fixed(base_port, existing.validator_count)?;
         Ok((network, ports))
     }
@@ -149,8 +155,11 @@ impl Layout {
         let builder = builder_seed.derive_signing_key().public();
         let rollups =
             vec![Rollup { builder, cores: (0..parameters.core_count()).collect(), quota: None }];
+        let default_block_ms = development::select_block_ms(&parameters, validator_count.into());
+        let block_ms = options.parameters.block_ms.unwrap_or(default_block_ms);
         let state = DesiredState {
             programs: ProgramId::get_builtins(),
+            block_ms: Some(block_ms),
             next_authority: None,
             next_authority_proof: None,
             revoked: Vec::new(),

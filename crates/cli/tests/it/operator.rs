@@ -40,6 +40,43 @@ fn core_with_more_than_four_builders_is_reported() {
 }
 
 #[test]
+fn block_ms_comes_from_the_option_or_the_desired_state() {
+    let workspace = Workspace::new();
+    workspace.run_json("keygen --output authority.key");
+    let generate_entry = |index| {
+        workspace.run_text(&format!("keygen --output {index}.key --address 127.0.0.1:1{index}"))
+    };
+    let validators: String = (0..6).map(generate_entry).collect();
+    let cases = [
+        ("", "", Ok(1_000)),
+        ("", "--block-ms 250", Ok(250)),
+        ("block_ms = 500", "", Ok(500)),
+        (
+            "block_ms = 500",
+            "--block-ms 250",
+            Err("--block-ms is 250, but desired.toml has block_ms = 500"),
+        ),
+        ("block_ms = 5", "", Err("block_ms is 5, but must be from 100 to 60000")),
+    ];
+    for (index, (line, option, expected)) in cases.into_iter().enumerate() {
+        workspace.write_file("desired.toml", format!("{line}\n{validators}"));
+        let command = format!(
+            "network create --key authority.key --desired-state desired.toml --output {index}.json {option}"
+        );
+        match expected {
+            Ok(block_ms) => {
+                assert_eq!(workspace.run_json(command.trim_end())["first_block_ms"], block_ms)
+            }
+            Err(message) => {
+                let log =
+                    String::from_utf8(workspace.run_command(command.trim_end()).stderr).unwrap();
+                assert!(log.contains(message), "{log}");
+            }
+        }
+    }
+}
+
+#[test]
 fn network_from_keygen_accepts_a_new_rollup_and_a_new_validator() {
     let workspace = Workspace::new();
     let mut entries = Vec::new();

@@ -3,8 +3,8 @@
 use std::{collections::BTreeMap, fmt, io, net::SocketAddr, str::FromStr, sync::Arc};
 
 use coreguard_protocol::{
-    CORE_BUILDER_CAPACITY, CodeHash, CoreIndex, HostPort, Parameters, Public, Quota, Roster,
-    RosterError, Signature, Validator,
+    BLOCK_MS_RANGE, CORE_BUILDER_CAPACITY, CodeHash, CoreIndex, DEFAULT_BLOCK_MS, HostPort,
+    Parameters, Public, Quota, Roster, RosterError, Signature, Validator,
     codec::Encode,
     development,
     hex::{Hex, parse_hex, to_hex},
@@ -29,6 +29,8 @@ pub struct DesiredState<V = Validator> {
     /// The active programs. The default is the built-in ones and `pvm`.
     #[serde(default = "ProgramId::get_builtins")]
     pub programs: Vec<ProgramId>,
+    /// The time between two blocks of the ledger. Without it, the schedule keeps its value.
+    pub block_ms: Option<u32>,
     /// The key that takes over from the running authority.
     #[serde_as(as = "Option<Hex>")]
     pub next_authority: Option<Public>,
@@ -97,6 +99,8 @@ pub enum DesiredStateError {
     ConflictingQuotas { builder: Public, core: CoreIndex },
     #[error("builder {} lists core {core}, but is in `revoked`; delete one of the two", to_hex(.builder))]
     RevokedRollup { builder: Public, core: CoreIndex },
+    #[error("block_ms is {0}, but must be from {min} to {max}", min = BLOCK_MS_RANGE.start(), max = BLOCK_MS_RANGE.end())]
+    BlockInterval(u32),
     #[error("it may be truncated, because it omits {0}")]
     Omission(String),
     #[error("it may be truncated, because it ends in a number; end its last line with a newline")]
@@ -167,8 +171,15 @@ impl DesiredState<ValidatorEntry> {
         lookups: Vec<Lookup>,
         scheduled: &[Validator],
     ) -> Result<DesiredState, DesiredStateError> {
-        let Self { programs, next_authority, next_authority_proof, revoked, rollups, validators } =
-            self;
+        let Self {
+            programs,
+            block_ms,
+            next_authority,
+            next_authority_proof,
+            revoked,
+            rollups,
+            validators,
+        } = self;
         let apply_lookup = |(index, (entry, lookup)): (usize, (_, Lookup))| {
             let ValidatorEntry { ed25519, bandersnatch, address } = entry;
             // A successor takes the IP version of its predecessor.
@@ -201,6 +212,7 @@ impl DesiredState<ValidatorEntry> {
         let validators = entries.map(apply_lookup).collect::<Result<_, _>>()?;
         Ok(DesiredState {
             programs,
+            block_ms,
             next_authority,
             next_authority_proof,
             revoked,
@@ -269,11 +281,17 @@ impl DesiredState {
                     .extend([hash].into_iter().chain(quota.to_entry(hash)));
             }
         }
-        let roster = Roster {
+        let mut roster = Roster {
             validators: self.validators.clone(),
             authorizers: authorizers.into_iter().map(sort_unique).collect(),
             code_hashes: sort_unique(self.programs.iter().map(|program| program.0).collect()),
         };
+        match self.block_ms {
+            Some(block_ms) if !BLOCK_MS_RANGE.contains(&block_ms) => {
+                return Err(DesiredStateError::BlockInterval(block_ms));
+            }
+            block_ms => roster.set_block_ms(block_ms.unwrap_or(DEFAULT_BLOCK_MS)),
+        }
         roster.validate(parameters)?;
         if roster.encoded_size() > MAX_ROSTER_LEN {
             return Err(DesiredStateError::Oversize(roster.encoded_size()));

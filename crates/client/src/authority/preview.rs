@@ -47,6 +47,9 @@ pub enum Change {
         authorizer: AuthorizerHash,
         quota: Quota,
     },
+    SetBlockInterval {
+        block_ms: u32,
+    },
     AddProgram(ProgramId),
     RemoveProgram(ProgramId),
     /// The key signs the records after this one.
@@ -168,6 +171,9 @@ pub(super) fn list_changes(
             })
         }));
     }
+    let block_ms = new.get_block_ms();
+    changes
+        .extend((block_ms != old.get_block_ms()).then_some(Change::SetBlockInterval { block_ms }));
     let (old, new) = (&old.code_hashes, &new.code_hashes);
     changes.extend(subtract_items(new, old).map(ProgramId).map(Change::AddProgram));
     changes.extend(subtract_items(old, new).map(ProgramId).map(Change::RemoveProgram));

@@ -68,7 +68,8 @@ impl Target {
     ) -> Result<Self, AuthorityError> {
         let convert = || {
             let roster = schedule.get_last_record().roster;
-            let state = state.apply_lookups(lookups, &roster.validators)?;
+            let mut state = state.apply_lookups(lookups, &roster.validators)?;
+            state.block_ms.get_or_insert(roster.get_block_ms());
             let mut target = state.to_target(schedule.parameters())?;
             target.removals.may_omit_programs = may_omit_programs(text);
             target.check_roster(schedule)?;

@@ -169,6 +169,7 @@ impl Genesis {
             cores: (0..parameters.core_count()).collect(),
         };
         let state = DesiredState {
+            block_ms: None,
             programs,
             next_authority: None,
             next_authority_proof: None,

@@ -55,7 +55,7 @@ pub struct Driver {
     replica: Replica,
     log: CheckpointLog,
     events: Arc<EventStore>,
-    /// Whether the log lacks a record, because its last write failed.
+    /// Whether the log may lack a record, as after a failed write.
     is_log_behind: bool,
 }
 
@@ -78,7 +78,8 @@ impl Driver {
             let (mut effects, next_time);
             let step = move || (driver.run_step(commands), driver);
             ((effects, next_time), driver) = run_blocking(Pool::Short, step).await;
-            if effects.needs_checkpoint || !effects.records.is_empty() {
+            let is_retry_due = driver.is_log_behind && !effects.messages.is_empty();
+            if is_retry_due || effects.needs_checkpoint || !effects.records.is_empty() {
                 (driver, effects) = run_durable_write(move || {
                     driver.write_log(&effects);
                     (driver, effects)
@@ -110,7 +111,7 @@ impl Driver {
             Replica::new(network, secret, uses_bls_key, random_seed, chain.ledger.clone(), records);
         // Only one call succeeds.
         let _ = ledger.events.set(events.clone());
-        Ok(Self { ledger, replica, log, events, is_log_behind: false })
+        Ok(Self { ledger, replica, is_log_behind: log.needs_checkpoint(), log, events })
     }
 
     /// Returns the effects, and the monotonic time of the next step.

@@ -925,3 +925,21 @@ fn authority_that_starts_in_an_outage_signs_no_record_without_a_pending_edit() {
         run_beside(&mut authority, &state_path, check_records).await;
     });
 }
+
+#[test]
+fn block_interval_follows_the_desired_state_and_stays_without_it() {
+    run_with_operator(async |cluster, mut operator| {
+        for block_ms in [Some(500), None] {
+            operator.state.block_ms = block_ms;
+            wait_for_schedule_end(cluster).await;
+            run_authority(cluster, &operator).await.unwrap();
+            cluster.wait_slots(1).await;
+            let get_height =
+                || cluster.get_host(0).get_status().unwrap().ledger.head.unwrap().height;
+            cluster.wait_slots(1).await;
+            let start_height = get_height();
+            cluster.wait_slots(1).await;
+            assert!((11..=13).contains(&(get_height() - start_height)), "{block_ms:?}");
+        }
+    });
+}

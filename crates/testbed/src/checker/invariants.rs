@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use coreguard_protocol::{ValIndex, WorkReportHash, hex::to_hex};
 
-use super::{Check, MergedRun, Tally};
+use super::{Check, MergedRun, Tally, ledger::check_ledger};
 use crate::{
     scenario::FaultKind,
     summary::{GuaranteeSighting, SignatureDeparture, Summary},
@@ -32,6 +32,12 @@ pub fn check_invariants(run: &MergedRun) -> Vec<Check> {
             let name = "invariant 6: every eligible package has a receipt";
             checks.push(Check::from_tally(name, check_liveness(run)));
         }
+    }
+    if run.records.run.sample_groups.is_none() {
+        checks.push(Check::from_tally(
+            "invariant 7: one ledger certifies each receipt",
+            check_ledger(run),
+        ));
     }
     if run.scenario.tickets.is_some() {
         checks.push(tickets::check_delivery(run));

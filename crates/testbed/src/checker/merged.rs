@@ -148,6 +148,7 @@ fn merge_summaries(mut total: Summary, other: Summary) -> Summary {
     total.reads.extend(other.reads);
     total.guarantees.extend(other.guarantees);
     total.signatures.extend(other.signatures);
+    total.blocks.extend(other.blocks);
     total.timelines.extend(other.timelines);
     total.injections.extend(other.injections);
     total.samples.extend(other.samples);

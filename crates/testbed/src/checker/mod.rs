@@ -8,6 +8,7 @@
 mod disks;
 mod expectations;
 mod invariants;
+mod ledger;
 mod local;
 mod merged;
 mod packages;
@@ -18,6 +19,7 @@ mod validators;
 
 pub use expectations::check_expectations;
 pub use invariants::check_invariants;
+pub use ledger::{BlockSighting, PackagePrefix, get_package_prefix, wait_for_certifications};
 pub use local::check_host;
 pub use merged::MergedRun;
 use serde::Serialize;

@@ -1,6 +1,6 @@
 //! The merged checks, on summaries made by hand.
 
-use super::{MergedRun, packages::check_rejection};
+use super::{BlockSighting, MergedRun, packages::check_rejection};
 use crate::{
     faults::Injection,
     report::{LatencyPlot, Report},
@@ -236,4 +236,18 @@ fn header_lists_the_mtu_first_and_equal_hardware_once() {
     let text = Report::new(summaries.into()).unwrap().to_string();
     assert!(text.contains("defaults: mtu = 1452, link_mbit = 10\n"), "{text}");
     assert_eq!(["hardware:", "CPU cap:"].map(|label| text.matches(label).count()), [1, 2]);
+}
+
+#[test]
+fn ledger_must_have_one_block_per_height_and_certify_each_receipt() {
+    let mut summaries = create_summaries("slots = [0, 10]\nin_slot_min = 1");
+    let create_block =
+        |hash| BlockSighting { height: 1, hash, round: 0, run_slot: 0.0, certified: Vec::new() };
+    summaries.iter_mut().for_each(|summary| summary.blocks.push(create_block([1; 32])));
+    summaries[0].packages[0].receipt_hash = Some([7; 32].into());
+    assert!(!evaluate_check(&summaries, "invariant 7").0);
+    summaries[0].packages[0].final_ms = Some(2_000.0);
+    assert!(evaluate_check(&summaries, "invariant 7").0);
+    summaries[1].blocks.push(create_block([2; 32]));
+    assert!(!evaluate_check(&summaries, "invariant 7").0);
 }

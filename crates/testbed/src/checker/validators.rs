@@ -6,6 +6,7 @@ use anyhow::Context;
 use coreguard_protocol::ReportGuarantee;
 use rayon::prelude::*;
 
+use super::ledger::{BlockSighting, BlockSightings};
 use crate::{
     cluster::Layout,
     faults::NodeId,
@@ -24,6 +25,7 @@ pub struct ValidatorHistory {
     pub counters: BTreeMap<String, u64>,
     pub slot_usage: SlotUsage,
     pub settings: BTreeSet<String>,
+    pub blocks: BlockSightings,
 }
 
 impl ValidatorHistory {
@@ -38,6 +40,7 @@ impl ValidatorHistory {
             add_counters(&mut total.counters, other.counters);
             add_slot_usage(&mut total.slot_usage, other.slot_usage);
             total.settings.extend(other.settings);
+            total.blocks.extend(other.blocks.into_blocks());
             Ok(total)
         })
     }
@@ -59,6 +62,9 @@ impl ValidatorHistory {
                         SignatureDeparture { validator, run_slot, package_hash, report_hash };
                     history.signatures.push(signature);
                 }
+                ValidatorEvent::BlockFinal { height, hash, round, certified } => history
+                    .blocks
+                    .extend([BlockSighting { height, hash, round, run_slot, certified }]),
                 ValidatorEvent::Guaranteed(guarantee) => history.guarantees.push(*guarantee),
                 ValidatorEvent::Configured { changed_settings } => {
                     history.settings.extend(changed_settings)

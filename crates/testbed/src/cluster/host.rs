@@ -16,8 +16,9 @@ use crate::{NotRunnable, scenario::Scenario, validator::set_process_affinity};
 const MIN_STARTUP: Duration = Duration::from_secs(4);
 /// Processes are spawned one at a time, which is slow on a busy host.
 const STARTUP_PER_PROCESS: Duration = Duration::from_millis(20);
-/// About 2.5 times the CPU time of one handshake, both sides together.
-const STARTUP_CPU_PER_CONNECTION: Duration = Duration::from_micros(2_500);
+/// About 2.5 times the CPU time of one handshake, both sides together, and 1 ms in which each side
+/// verifies the other's key and signatures for the ledger's first block.
+const STARTUP_CPU_PER_CONNECTION: Duration = Duration::from_micros(3_500);
 /// Lower bounds, so that only a run that cannot fit is refused.
 const MEMORY_PER_NODE: u64 = 8 << 20;
 const MEMORY_PER_CONNECTION: u64 = 32 << 10;

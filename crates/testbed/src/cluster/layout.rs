@@ -190,7 +190,8 @@ impl Layout {
             Timebase { start_time, first_slot: cluster.epoch_slots, slot_ms: cluster.slot_ms };
         let rollups = scenario.list_rollups();
         let mut nodes: Vec<_> = (0..).zip(0..cluster.validators).map(describe_node).collect();
-        let base_schedule = schedule::build_base_schedule(scenario, timebase, &nodes, &rollups)?;
+        let base_schedule =
+            schedule::build_base_schedule(scenario, timebase, &nodes, &rollups, host_count)?;
         if let Some(group_count) = deployment.sample_groups {
             let sampled = choose_sampled_validators(
                 scenario,

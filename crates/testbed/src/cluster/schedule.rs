@@ -7,7 +7,7 @@ use coreguard_network::{Endpoint, EndpointConfig, Role, TrafficClass, bind_socke
 use coreguard_protocol::{
     ChainView, EpochIndex, Network, PeerDetails, RecordList, Schedule, ScheduleRecord, Seed,
     Validator, codec,
-    development::{build_roster, get_authority_seed},
+    development::{build_roster, get_authority_seed, select_block_ms},
     messages::{MAX_LISTED_RECORDS, MAX_SMALL_MESSAGE_LEN, kind},
 };
 use coreguard_refine::{Program, get_pvm_code_hash};
@@ -34,6 +34,7 @@ pub(super) fn build_base_schedule(
     timebase: Timebase,
     nodes: &[NodeSpec],
     rollups: &[Rollup],
+    host_count: usize,
 ) -> Result<Schedule, NotRunnable> {
     let genesis_time = timebase.get_time(-f64::from(timebase.first_slot));
     if genesis_time == 0 {
@@ -46,7 +47,9 @@ pub(super) fn build_base_schedule(
     }
     let addresses = nodes.iter().map(|node| node.address);
     let code_hashes = Program::ALL.map(Program::code_hash).into_iter().chain([get_pvm_code_hash()]);
-    let roster = build_roster(addresses, authorizers, code_hashes.collect());
+    let mut roster = build_roster(addresses, authorizers, code_hashes.collect());
+    let default_block_ms = select_block_ms(&parameters, nodes.len().div_ceil(host_count));
+    roster.set_block_ms(scenario.cluster.block_ms.unwrap_or(default_block_ms));
     let last_slot = timebase.get_network_slot(timebase.get_time(scenario.slots));
     let record = ScheduleRecord {
         first_epoch: 0,

@@ -73,6 +73,8 @@ pub struct ClassReport {
     pub guarantee: Distribution,
     /// Over eligible packages, refine included.
     pub receipt: Distribution,
+    /// Over eligible packages that the ledger has certified, refine included.
+    pub final_block: Distribution,
     /// Of all offered packages.
     pub in_slot_share: f64,
     pub longest_stall: usize,
@@ -242,6 +244,7 @@ fn summarize_class(run: &MergedRun, paths: &CriticalPaths, class: usize) -> Clas
         guarantee: Distribution::new(
             eligible.clone().map(|package| package.guarantee_ms.unwrap_or(f64::INFINITY)),
         ),
+        final_block: Distribution::new(eligible.clone().filter_map(|package| package.final_ms)),
         receipt: Distribution::new(eligible.map(|package| package.latency_ms())),
         in_slot_share: count(&|package| run.is_in_slot(package)) as f64 / offered.len() as f64,
         longest_stall: run.get_longest_stall(&offered),

@@ -65,6 +65,7 @@ impl Report {
         };
         write_distinct("hardware", |host| &host.hardware)?;
         write_distinct("commit", |host| &host.commit)?;
+        write_distinct("block_ms", |host| &host.block_ms)?;
         write_distinct("CPU cap", |host| &host.cpu_enforcement)?;
         write_distinct("link", |host| &host.link_enforcement)
     }
@@ -94,6 +95,11 @@ impl Report {
         for class in &self.classes {
             write_distribution(output, &format!("{} to guarantee", class.name), class.guarantee)?;
             write_distribution(output, &format!("{} to receipt", class.name), class.receipt)?;
+            write_distribution(
+                output,
+                &format!("{} to final block", class.name),
+                class.final_block,
+            )?;
         }
         (self.reads.iter().enumerate()).try_for_each(|(table, &reads)| {
             write_distribution(output, &format!("reads[{table}]"), reads)

@@ -95,6 +95,7 @@ pub struct ClusterSpec {
     pub cpu_cores: Option<f64>,
     pub link_mbit: Option<f64>,
     pub cache_mib: Option<u32>,
+    pub block_ms: Option<u32>,
     #[serde(default)]
     pub import_path: ImportPath,
     /// Empty without regions.

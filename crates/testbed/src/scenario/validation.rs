@@ -1,5 +1,7 @@
 //! Checks on values and on references between a scenario's tables.
 
+use coreguard_protocol::BLOCK_MS_RANGE;
+
 use super::{
     BottleneckSpec, ClusterSpec, Expectation, Fault, FaultKind, Hardware, Load, Pick, ProgramKind,
     Scenario,
@@ -140,6 +142,10 @@ fn validate_cluster(cluster: &ClusterSpec) -> Result<(), String> {
     for (key, cap) in [("cpu_cores", cluster.cpu_cores), ("link_mbit", cluster.link_mbit)] {
         cap.map_or(Ok(()), |value| check_range(key, value, 0.001, 1e9))?;
     }
+    let (min, max) = (*BLOCK_MS_RANGE.start(), *BLOCK_MS_RANGE.end());
+    cluster
+        .block_ms
+        .map_or(Ok(()), |value| check_range("block_ms", value.into(), min.into(), max.into()))?;
     check_range("loss", cluster.loss, 0.0, 1.0)?;
     check_range("jitter_ms", cluster.jitter_ms, 0.0, 1e6)?;
     if let Some(BottleneckSpec { validators, mbit }) = cluster.bottleneck {

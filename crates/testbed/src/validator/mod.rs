@@ -187,7 +187,7 @@ fn build_environment(
         socket: link.map_or(socket, |link| link),
         clock: Arc::new(FaultyClock(faults.clone())),
         raw_clock: Arc::new(coreguard_runtime::RawClock),
-        ledger_probe: None,
+        ledger_probe: Some(recorder.clone()),
         file_system: Arc::new(FaultyDisk {
             inner: file_system,
             faults: faults.clone(),

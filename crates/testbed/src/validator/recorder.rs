@@ -12,7 +12,9 @@ use std::{
     sync::Arc,
 };
 
+use coreguard_ledger::{Entry, EventKind, FinalBlock, Permission};
 use coreguard_network::MessageContext;
+use coreguard_node::LedgerProbe;
 use coreguard_protocol::{
     Assurance, Hash, ReportGuarantee, Slot, ValIndex, WorkPackageHash, WorkReportHash,
     codec::{Decode, Encode, decode_sequence, encode_sequence},
@@ -25,6 +27,7 @@ use parking_lot::Mutex;
 
 use super::{fault_state::FaultState, shared_index::SharedIndex};
 use crate::{
+    checker::get_package_prefix,
     history::{HistoryReader, ValidatorEvent, ValidatorRecord},
     tickets::TicketEvent,
     timebase::get_timestamp,
@@ -58,6 +61,26 @@ struct Departures {
 
 fn decode<T: Decode>(mut message: &[u8]) -> Option<T> {
     T::decode(&mut message).ok()
+}
+
+impl LedgerProbe for Recorder {
+    fn uses_bls_key(&self) -> bool {
+        true
+    }
+
+    fn observe_block(&self, FinalBlock { block, events, .. }: &FinalBlock) {
+        let certified = events.iter().filter(|event| event.kind == EventKind::Certified);
+        self.append(ValidatorEvent::BlockFinal {
+            height: block.block.header.height,
+            hash: block.block.header.compute_hash(),
+            round: block.certificate.ballot.round,
+            certified: certified
+                .map(|event| get_package_prefix(&event.entry.package_hash))
+                .collect(),
+        });
+    }
+
+    fn observe_assurance(&self, _: Entry, _: Permission) {}
 }
 
 impl Recorder {
