@@ -8,7 +8,7 @@ use coreguard_refine::BuilderAuthorizer;
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
-use crate::{Client, authority::ProgramId};
+use crate::{Client, Error, authority::ProgramId};
 
 /// A description does without the package after this time.
 const PACKAGE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -48,7 +48,16 @@ impl Client {
         }
     }
 
-    /// Returns the work package of `guarantee` without its data, if it arrives within 3 s.
+    /// Returns the work package of `guarantee` without its data, from a guarantor or from shards.
+    pub async fn fetch_package(&self, guarantee: &VerifiedGuarantee) -> Result<Package, Error> {
+        self.run_with_clock_sync(|| async move {
+            let options = self.prepare_read([guarantee], Source::Any).await?;
+            Ok(Box::pin(self.recovery.fetch_package_header(guarantee, options)).await?)
+        })
+        .await
+    }
+
+    /// As [`Self::fetch_package`], in one attempt of at most 3 s.
     pub async fn find_package(&self, guarantee: &VerifiedGuarantee) -> Option<Package> {
         let options = self.prepare_read([guarantee], Source::Any).await.ok()?;
         let fetch = Box::pin(self.recovery.fetch_package_header(guarantee, options));

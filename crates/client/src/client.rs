@@ -23,7 +23,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
     Error, RequestError, addresses::AddressFetcher, builders::BuilderCache,
-    certification::CertifiedReports, submit::SlowGuarantors,
+    certification::CertifiedReports, read_retries::ReadRetries, submit::SlowGuarantors,
 };
 
 /// The limit on one small request, including its handshake.
@@ -91,6 +91,7 @@ pub struct Client {
     pub(crate) clock: Arc<FlooredClock>,
     pub(crate) slow_guarantors: Arc<SlowGuarantors>,
     pub(crate) builders: Arc<BuilderCache>,
+    pub(crate) read_retries: Arc<ReadRetries>,
     pub(crate) certified_reports: Arc<CertifiedReports>,
     pub(crate) bootstrap_peers: Arc<[PeerDetails]>,
     rng: Arc<Mutex<ChaCha8Rng>>,
@@ -158,6 +159,7 @@ impl Client {
             clock,
             slow_guarantors: Arc::default(),
             builders: Arc::default(),
+            read_retries: Arc::default(),
             certified_reports: Arc::default(),
             bootstrap_peers: bootstrap_peers.into(),
             rng: Arc::new(Mutex::new(rng)),
@@ -188,6 +190,11 @@ impl Client {
     /// Returns the transport, for streams that this library does not open itself.
     pub fn endpoint(&self) -> &Endpoint {
         &self.endpoint
+    }
+
+    /// Returns the client's clock, which follows the network's time after [`Self::sync_clock`].
+    pub fn clock(&self) -> Arc<dyn Clock> {
+        self.clock.clone()
     }
 
     /// Returns the slot that the client's clock is in.

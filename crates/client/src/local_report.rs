@@ -8,7 +8,7 @@ use coreguard_protocol::{
     Mappings, Package, Refusal, VerifiedBundle, WorkReport, codec::Encode, messages::GuaranteeKey,
 };
 use coreguard_recovery::{ProvenSegment, SegmentSelection, Source};
-use coreguard_refine::{Refiner, compute_report};
+use coreguard_refine::{BuiltinRefiner, ItemOutput, RefinedBundle, Refiner, compute_report};
 use coreguard_runtime::{Pool, run_blocking};
 
 use crate::{Client, Error, SignedPackage};
@@ -23,6 +23,21 @@ impl Client {
         let code = self.parameters().code();
         self.use_bundle(package, &refiner.clone(), move |bundle| {
             Ok(compute_report(&*refiner, code, &bundle).map_err(Error::Report)?.report)
+        })
+        .await
+    }
+
+    /// As [`Self::compute_report`], from the known `outputs` of the work items. It runs no program.
+    pub async fn build_report(
+        &self,
+        package: &SignedPackage,
+        outputs: Vec<ItemOutput>,
+    ) -> Result<WorkReport, Error> {
+        let (code, refiner): (_, Arc<dyn Refiner>) =
+            (self.parameters().code(), Arc::new(BuiltinRefiner));
+        self.use_bundle(package, &refiner, move |bundle| {
+            let refined = RefinedBundle::from_outputs(&bundle, outputs.into_iter().map(Ok));
+            Ok(refined.map_err(Error::Report)?.encode(code).report)
         })
         .await
     }

@@ -105,7 +105,7 @@ impl Client {
     ) -> Result<T, Error> {
         let (epoch_index, offset) = (self.get_current_epoch_index(), self.clock.get_offset());
         let resolved_count = self.address_book.get_resolved_count();
-        let mut result = Box::pin(read()).await;
+        let mut result = self.read_retries.run_read(&read).await;
         if !matches!(result, Ok(_) | Err(Error::NotFound(_)))
             && self.address_book.has_resolved_since(resolved_count).await
         {

@@ -17,6 +17,7 @@ pub use development::build_development_network;
 pub use programs::{BuiltinRefiner, Program};
 pub use pvm::{
     Diagnosis, Fault, ProgramLog, Pvm, PvmConfig, PvmMode, PvmRun, get_pvm_code_hash, is_pvm_item,
+    set_worker_command,
 };
 pub use refiner::{ItemInput, ItemOutput, RefineFailure, Refiner, WorkError, can_refine};
 pub use report::{

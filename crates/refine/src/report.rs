@@ -52,16 +52,9 @@ pub fn refine_bundle(
     bundle: &VerifiedBundle,
     control: &RefineControl,
 ) -> Result<RefinedBundle, ReportError> {
-    let package = bundle.package();
-    let authorizer = BuilderAuthorizer::parse(package.contents())?;
-    authorizer.verify_token(package.contents())?;
-
-    let mut output_capacity = jam_types::max_report_elective_data() as usize;
-    let (mut digests, mut exports) = (Vec::new(), Vec::new());
     let mut pvm = Pvm::new(bundle, control, PvmConfig::default());
-    for (index, input) in
-        ItemInput::split_bundle(package, bundle.encoded(), control).iter().enumerate()
-    {
+    let inputs = ItemInput::split_bundle(bundle.package(), bundle.encoded(), control);
+    let outputs = inputs.iter().enumerate().map(|(index, input)| {
         control.checkpoint()?;
         let output = if is_pvm_item(input.item) {
             pvm.refine_item(index)?
@@ -70,12 +63,9 @@ pub fn refine_bundle(
         };
         // A refiner may have turned the error of a checkpoint into an output.
         control.checkpoint()?;
-        let (digest, item_exports) = summarize_item(input.item, output, &mut output_capacity);
-        digests.push(digest);
-        // Moving the first item's exports saves a 12 MB copy in the usual case of one item.
-        if exports.is_empty() { exports = item_exports } else { exports.extend(item_exports) }
-    }
-    Ok(RefinedBundle { bundle: bundle.clone(), authorizer, digests, exports: exports.into() })
+        Ok(output)
+    });
+    RefinedBundle::from_outputs(bundle, outputs)
 }
 
 /// Returns the item's digest and exports. A failed item exports zeros, as the Gray Paper requires.
@@ -110,6 +100,28 @@ fn summarize_item(
 }
 
 impl RefinedBundle {
+    /// Checks the authorization token of `bundle`, and then takes one of `outputs` for each work item.
+    pub fn from_outputs(
+        bundle: &VerifiedBundle,
+        mut outputs: impl Iterator<Item = Result<ItemOutput, RefineFailure>>,
+    ) -> Result<Self, ReportError> {
+        let package = bundle.package().contents();
+        let authorizer = BuilderAuthorizer::parse(package)?;
+        authorizer.verify_token(package)?;
+
+        let mut output_capacity = jam_types::max_report_elective_data() as usize;
+        let (mut digests, mut exports) = (Vec::new(), Vec::new());
+        for (index, item) in package.items.iter().enumerate() {
+            let output = (outputs.next())
+                .ok_or_else(|| RefineFailure(format!("outputs lacks work item {index}")))??;
+            let (digest, item_exports) = summarize_item(item, output, &mut output_capacity);
+            digests.push(digest);
+            // Moving the first item's exports saves a 12 MB copy in the usual case of one item.
+            if exports.is_empty() { exports = item_exports } else { exports.extend(item_exports) }
+        }
+        Ok(Self { bundle: bundle.clone(), authorizer, digests, exports: exports.into() })
+    }
+
     /// Erasure-codes the bundle and its exports with `code`, and builds the report.
     pub fn encode(self, code: Code) -> ComputedReport {
         let exports = self.hash_exports();

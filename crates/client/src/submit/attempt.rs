@@ -5,7 +5,7 @@ use std::{future::pending, time::Duration};
 use coreguard_network::{ReceiveHalf, SendHalf, TrafficClass};
 use coreguard_protocol::{
     Certificate, ChainView, Reason, Refusal, ReportGuarantee, Validator, VerifiedGuarantee,
-    VerifiedReceipt, codec,
+    VerifiedReceipt, WorkReport, codec,
     messages::{MAX_STATUS_LEN, Progress, Stage, Status, kind},
 };
 use coreguard_request::methods::GetProcessInfo;
@@ -69,9 +69,10 @@ impl Client {
                 upload_package(&mut sender, package, is_repeat.then_some(&upload_request)).await;
             pending().await
         };
+        let is_expected = |report: &WorkReport| package.matches_report(report);
         let result = tokio::select! {
             biased;
-            result = self.receive_statuses(receiver, package, verification_lock, &report_update) => result,
+            result = self.receive_statuses(receiver, is_expected, verification_lock, &report_update) => result,
             never = upload => never,
         };
         if let Err(AttemptError::Refused(Refusal { reason: Reason::AnchoredBeforeStart, .. })) =
@@ -87,10 +88,11 @@ impl Client {
         result
     }
 
-    async fn receive_statuses<F: Future<Output = ()>>(
+    /// Follows the statuses of CE 200 or 201 to the receipt of a report that `is_expected`.
+    pub(super) async fn receive_statuses<F: Future<Output = ()>>(
         &self,
         mut receiver: ReceiveHalf,
-        package: &SignedPackage,
+        is_expected: impl Fn(&WorkReport) -> bool,
         verification_lock: &Mutex<()>,
         report_update: impl Fn(Update) -> F,
     ) -> Result<VerifiedReceipt, AttemptError> {
@@ -100,7 +102,7 @@ impl Client {
             match codec::decode(&message).map_err(AttemptError::from_invalid_status)? {
                 Status::Progress(progress) => report_update(Update::Progress(progress)).await,
                 Status::Guaranteed(guarantee) => {
-                    let guarantee = self.verify_guarantee(package, *guarantee).await?;
+                    let guarantee = self.verify_guarantee(&is_expected, *guarantee).await?;
                     latest_guarantee = Some(guarantee.clone());
                     report_update(Update::Guaranteed(guarantee)).await;
                 }
@@ -122,12 +124,12 @@ impl Client {
         }
     }
 
-    pub(super) async fn verify_guarantee(
+    async fn verify_guarantee(
         &self,
-        package: &SignedPackage,
+        is_expected: impl Fn(&WorkReport) -> bool,
         guarantee: ReportGuarantee,
     ) -> Result<VerifiedGuarantee, AttemptError> {
-        if !package.matches_report(&guarantee.report) {
+        if !is_expected(&guarantee.report) {
             return Err(AttemptError::from_invalid_status(
                 "the report contradicts the package's hash, context, authorizer or export count",
             ));

@@ -5,7 +5,7 @@
 //! `report_check` compares its receipt with a report of the builder's own.
 //!
 //! `issuer` issues the same work as further packages, when `exposure` or `fallback` allow it, and
-//! `resume` continues those in a `journal`.
+//! `resume` continues those in a `journal`. `watch` waits for a package that another process has sent.
 
 mod attempt;
 mod error;
@@ -20,6 +20,7 @@ mod outcome;
 mod report_check;
 mod resume;
 mod submission;
+mod watch;
 
 use std::{sync::Arc, time::Duration};
 

@@ -11,8 +11,8 @@ pub use prefix::BundlePrefix;
 use prefix::{has_hashes, locate_extrinsics};
 
 use crate::{
-    Hash, Package, Reason, Refusal, RootIdentifier, SEGMENT_LEN, SegmentId, SegmentTreeRoot,
-    WorkPackageHash, codec,
+    Hash, Package, ProvenSegment, Reason, Refusal, RootIdentifier, SEGMENT_LEN, SegmentId,
+    SegmentTreeRoot, WorkPackageHash, codec,
 };
 
 /// The segments root of each package that is imported by hash.
@@ -93,6 +93,17 @@ impl VerifiedBundle {
     /// Returns the imported segments of all work items.
     pub fn imports(&self) -> &[[u8; SEGMENT_LEN]] {
         self.encoded[self.package.imports_offset()..self.get_proofs_offset()].as_chunks().0
+    }
+
+    /// As [`Self::imports`], with their proofs. It verifies them again.
+    pub fn list_proven_imports(&self) -> Vec<ProvenSegment> {
+        let ids = list_imports(&self.package, &self.mappings).expect("the mappings are verified");
+        let segments = self.encoded.slice_ref(self.imports().as_flattened());
+        ProvenSegment::verify_reply(
+            &ids,
+            (segments, self.encoded.slice(self.get_proofs_offset()..)),
+        )
+        .expect("the imports are verified")
     }
 
     fn get_proofs_offset(&self) -> usize {

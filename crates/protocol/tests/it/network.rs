@@ -81,7 +81,7 @@ fn key_file_round_trips_and_errors_do_not_quote_it() {
 }
 
 #[test]
-fn parent_holders_are_those_that_the_python_client_asks() {
+fn parent_holders_are_those_of_earlier_releases() {
     let parameters = Parameters::new(1_023, Duration::ZERO);
     let hash: [u8; 32] = std::array::from_fn(|index| 7 * index as u8);
     let expected = [638, 645, 716, 787, 858, 929, 1000, 0, 70, 141, 212, 283, 354, 425, 496, 567];

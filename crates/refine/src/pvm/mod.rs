@@ -14,8 +14,9 @@ mod outer;
 mod worker;
 
 use std::{
+    ffi::OsString,
     panic::{AssertUnwindSafe, catch_unwind},
-    sync::Once,
+    sync::{Once, OnceLock},
     time::Duration,
 };
 
@@ -42,6 +43,16 @@ const MAX_HOST_CALL_COUNT: u32 = 1 << 20;
 const MAX_INNER_CODE_LEN: u64 = 4_000_000;
 
 const PAGE_LEN: u64 = jam_types::PAGE_SIZE as u64;
+
+static WORKER_COMMAND: OnceLock<Vec<OsString>> = OnceLock::new();
+
+/// Sets the program and arguments that start a PVM worker. Only the first call has an effect.
+///
+/// A shared library that contains this crate must call it, or programs run without a memory limit.
+/// `command` must load that library, which then takes over the process.
+pub fn set_worker_command(command: Vec<OsString>) {
+    _ = WORKER_COMMAND.set(command);
+}
 
 /// Returns the entry of a roster's `code_hashes` that permits every PVM program.
 pub fn get_pvm_code_hash() -> CodeHash {

@@ -265,6 +265,23 @@ fn cursor_that_was_saved_before_its_first_slot_closed_expires() {
 }
 
 #[test]
+fn follower_that_has_started_before_its_first_slot_expires_with_that_slot() {
+    let mut config = ClusterConfig::new(1, 6);
+    config.parameters.retention_slots = 60;
+    run_with(config, async |cluster| {
+        let (filter, first_slot) =
+            (create_cursor(cluster, None).filter().clone(), cluster.get_slot() + 10);
+        let cursor = Cursor::new(cluster.schedule.network(), filter, first_slot);
+        let mut follower = resume_from(cluster, &cursor);
+        assert_eq!(collect_hashes(cluster, &mut follower, 1).await, []);
+        cluster.wait_for_slot(cluster.parameters().get_expiry_slot(first_slot) + 1).await;
+        let deadline = Instant::now() + cluster.parameters().slot_duration() * 10;
+        let result = timeout_at(deadline, follower.next_package()).await;
+        assert!(matches!(result, Ok(Err(Error::ExpiredCursor { .. }))), "{result:?}");
+    });
+}
+
+#[test]
 fn package_that_expires_unconfirmed_is_an_error() {
     let mut config = ClusterConfig::new(1, 6);
     config.parameters.retention_slots = 60;

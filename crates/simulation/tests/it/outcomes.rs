@@ -9,8 +9,8 @@ use coreguard_client::{
 };
 use coreguard_node::ShardRelay;
 use coreguard_protocol::{
-    Reason, SigningKey, VerifiedReceipt,
-    messages::{GuaranteeKey, kind},
+    Reason, SigningKey, VerifiedReceipt, codec,
+    messages::{GuaranteeKey, Status, kind},
 };
 use coreguard_runtime::TokioClock;
 use coreguard_simulation::{Cluster, ClusterConfig, HostIndex, get_builder_key};
@@ -338,5 +338,45 @@ fn ended_schedule_is_named_before_a_package_is_anchored() {
         let client = cluster.create_client();
         let result = timeout(Duration::from_secs(60), client.wait_for_signable_slot(0)).await;
         assert!(result.unwrap().unwrap_err().to_string().contains("the schedule ends"));
+    });
+}
+
+#[test]
+fn false_refusals_of_its_guarantors_reject_no_valid_package() {
+    for reason in [Reason::UnknownCode, Reason::IndexOutOfRange] {
+        run(async move |cluster| {
+            let exporter = certify_small(cluster, 1).await;
+            let work = build_work(cluster, 100).import(exporter.hash(), 0);
+            let package = cluster.prepare(0, work);
+            for host in cluster.get_guarantors(0) {
+                let refusal = codec::encode(&Status::Refused(reason.into()));
+                cluster.get_host(host).behavior.lock().rewrite =
+                    Some(Box::new(move |context, message| {
+                        let is_status =
+                            context.kind == kind::SUBMIT_AND_WATCH && !context.is_initiator;
+                        Some(if is_status { refusal.clone() } else { message })
+                    }));
+            }
+            let result = submit(cluster, &package.signed).await;
+            assert!(!result.is_err_and(|error| error.is_final()), "{reason:?}");
+        });
+    }
+}
+
+#[test]
+fn receipt_is_awaited_at_the_guarantors_and_later_by_a_lookup() {
+    run(async |cluster| {
+        let (package, watcher) = (prepare_small(cluster, 0), cluster.create_client());
+        let wait =
+            async |core, timeout| watcher.wait_for_receipt(package.hash(), core, timeout).await;
+        // The first lookup is after this timeout.
+        let (receipt, _) =
+            tokio::join!(wait(0, Duration::from_millis(490)), certify(cluster, &package));
+        assert_eq!(*receipt.unwrap().guarantee().report(), package.report);
+
+        cluster.wait_slots(2 * cluster.parameters().window_slots()).await;
+        let timeout = Duration::from_secs(30);
+        assert_eq!(*wait(0, timeout).await.unwrap().guarantee().report(), package.report);
+        assert!(matches!(wait(1, timeout).await, Err(SubmitError::Timeout { .. })));
     });
 }

@@ -286,3 +286,16 @@ fn importer_follows_its_exporter_after_its_package_could_not_be_fetched() {
         assert_eq!(hashes, [exporter.hash(), importer.hash()]);
     });
 }
+
+#[test]
+fn concurrent_reads_of_one_client_all_succeed_on_a_slow_link() {
+    run_with(ClusterConfig::new(1, 6), async |cluster| {
+        let mut packages = Vec::new();
+        for _ in 0..12 {
+            packages.push(publish_file(cluster, 2_000_000).await);
+            cluster.wait_slots(1).await;
+        }
+        let reader = create_reader(cluster, 1);
+        join_all(packages.iter().map(|package| time_read(&reader, package))).await;
+    });
+}

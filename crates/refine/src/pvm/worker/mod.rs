@@ -1,8 +1,9 @@
 //! Runs one work item in a process that has no key, files or network.
 //!
-//! The worker is this executable again, which [`child`] takes over before `main`. Its standard
-//! input is a memory file, in which it maps the bundle and writes the exports. On its standard output it
-//! sends a [`Greeting`] and a [`Reply`], each after its length. See `journal/pvm-workers.md`.
+//! The worker is this executable again, or the command of [`super::set_worker_command`], which
+//! [`child`] takes over when it is loaded. Its standard input is a memory file, in which it maps the
+//! bundle and writes the exports. On its standard output it sends a [`Greeting`] and a [`Reply`], each
+//! after its length. See `journal/pvm-workers.md`.
 
 #![allow(unsafe_code, reason = "system calls that `rustix` does not wrap, and a constructor")]
 
@@ -30,7 +31,7 @@ use rustix::{
 };
 
 use self::memory::SharedMemory;
-use super::{PvmConfig, PvmMode, PvmRun, deadline::Deadline, warn_interpreting};
+use super::{PvmConfig, PvmMode, PvmRun, WORKER_COMMAND, deadline::Deadline, warn_interpreting};
 use crate::{RefineControl, RefineFailure};
 
 /// The worker's name in process lists.
@@ -144,13 +145,18 @@ impl Workers {
 }
 
 fn spawn_worker(memory: &SharedMemory, request: &Request) -> io::Result<Child> {
-    if !child::is_in_executable() {
-        return Err(io::Error::other("coreguard is loaded as a shared library"));
+    let mut command;
+    if let Some([program, arguments @ ..]) = WORKER_COMMAND.get().map(Vec::as_slice) {
+        command = Command::new(program);
+        command.args(arguments);
+    } else if child::is_in_executable() {
+        // Unlike the executable's path, this one survives an upgrade.
+        command = Command::new("/proc/self/exe");
+        command.arg0(&*PROCESS_NAME.to_string_lossy());
+    } else {
+        return Err(io::Error::other("a shared library has not called set_worker_command"));
     }
-    // Unlike the executable's path, this one survives an upgrade.
-    let mut command = Command::new("/proc/self/exe");
-    command.arg0(&*PROCESS_NAME.to_string_lossy()).env_clear();
-    command.env(REQUEST_VARIABLE, hex::encode(request.encode()));
+    command.env_clear().env(REQUEST_VARIABLE, hex::encode(request.encode()));
     command.envs(std::env::vars_os().filter(|(name, _)| name == "LD_LIBRARY_PATH"));
     command.stdin(memory.rewind_file()?).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn()
 }
