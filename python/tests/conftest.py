@@ -8,16 +8,9 @@ from harness import generate_data, start_devnet
 from coreguard import SEGMENT_SIZE, Client
 
 
-@pytest.fixture(autouse=True)
-def _disable_random_order(monkeypatch):
-    """Makes the client try validators in ascending index order."""
-    monkeypatch.setattr("random.random", lambda: 0)
-
-
 @pytest.fixture(scope="module")
 def devnet():
-    # Nine validators give an unbalanced erasure tree. Tests assume that no rotation happens and no
-    # signing window ends. That holds for 600 s, which is too short for the whole run.
+    # Tests assume that no signing window ends. That holds for 600 s, so each module has its own.
     with start_devnet(validators=9, slot_ms=1000, rotation_slots=600) as deployment:
         yield deployment
 
@@ -37,9 +30,7 @@ def published_package(devnet, published_data):
 def receipt(devnet, published_package):
     async def submit_package():
         async with Client(devnet.network) as client:
-            receipt = await client.submit_package(published_package)
-        await devnet.wait_for_all_holders(receipt.report)
-        return receipt
+            return await client.submit_package(published_package)
 
     return asyncio.run(submit_package())
 

@@ -1,4 +1,4 @@
-"""Runs the `coreguard` binary, and mock validators that send prepared replies."""
+"""Runs networks of the `coreguard` binary."""
 
 import asyncio
 import json
@@ -8,21 +8,15 @@ import select
 import signal
 import socket
 import subprocess
-from collections.abc import Callable
-from contextlib import ExitStack, asynccontextmanager, contextmanager, suppress
-from dataclasses import replace
+import sys
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
-from aioquic.asyncio.server import serve
-from aioquic.quic.configuration import QuicConfiguration
+from coreguard import Network, Program, build_package, load_key
 
-from coreguard import CoreguardError, Cursor, Follower, Network, Report, build_package, load_key
-from coreguard.codec import encode_blob, encode_int
-from coreguard.crypto import compute_hash
-from coreguard.transport import Connection, build_certificate, get_alpn
-
-BINARY = os.environ.get("COREGUARD_BINARY", Path(__file__).parents[2] / "target/debug/coreguard")
+ROOT = Path(__file__).parents[2]
+BINARY = os.environ.get("COREGUARD_BINARY", ROOT / "target/debug/coreguard")
 
 
 def build_command(*arguments, **options):
@@ -82,51 +76,24 @@ def write_desired_state(directory, validator_count):
     for index in range(validator_count):
         node_directory = directory / f"validator-{index}"
         node_directory.mkdir()
+        address = f"127.0.0.1:{reserve_port()}"
         (node_directory / "config.toml").write_text(
             'network_file = "../network.json"\nkey_file = "validator.key"\n'
-            'data_directory = "data"\n'
+            f'data_directory = "data"\nlisten_address = "{address}"\n'
         )
         keys = run_cli("keygen", output=node_directory / "validator.key")
-        text += f'[[validators]]\naddress = "127.0.0.1:{reserve_port()}"\n'
+        text += f'[[validators]]\naddress = "{address}"\n'
         text += f'ed25519 = "{keys["ed25519"]}"\nbandersnatch = "{keys["bandersnatch"]}"\n'
     (directory / "desired-state.toml").write_text(text)
     return text
-
-
-async def assert_idle_until(follower: Follower, is_reached: Callable[[Cursor], bool]) -> None:
-    """Runs `follower` until `is_reached(cursor)`, and cancels it. It must return no package."""
-    task = asyncio.ensure_future(anext(follower))
-    async with asyncio.timeout(30):
-        while not is_reached(follower.cursor) and not task.done():
-            await asyncio.sleep(0.05)
-    assert task.cancel(), task.result()
-    await asyncio.wait([task])
 
 
 def generate_data(size, seed=0):
     return random.Random(f"{size}/{seed}").randbytes(size)
 
 
-def sign_report(devnet, receipt, encoding):
-    """Returns the file of `receipt` with another report, signed with the devnet's keys."""
-    network, report_hash = devnet.network, compute_hash(encoding)
-
-    def sign_message(index, message):
-        return index, devnet.load_validator_key(index).sign(message)
-
-    def sign_assurance(index):
-        shard_index = encode_int(network.parameters.get_shard_index(receipt.report.core, index), 2)
-        return sign_message(index, b"coreguard_assurance" + network.id + report_hash + shard_index)
-
-    guarantee, certificate = receipt.guarantee, receipt.certificate
-    signatures = [
-        sign_message(index, b"jam_guarantee" + report_hash) for index, _ in guarantee.signatures
-    ]
-    assurances = [sign_assurance(index) for index, _ in certificate.assurances]
-    report = replace(receipt.report, encoding=encoding)
-    guarantee = replace(guarantee, report=report, signatures=signatures)
-    certificate = replace(certificate, assurances=assurances)
-    return replace(receipt, guarantee=guarantee, certificate=certificate).encode()
+def load_program(name, export_count=0, **options):
+    return Program((ROOT / f"programs/blobs/{name}.jam").read_bytes(), export_count, **options)
 
 
 class Deployment:
@@ -139,9 +106,6 @@ class Deployment:
 
     def build_package(self, core, data, **options):
         return build_package(self.network, self.key, core, data, **options)
-
-    def get_validator(self, index):
-        return self.network.records[0].roster.validators[index]
 
     @contextmanager
     def start_nodes(self, indices):
@@ -160,29 +124,9 @@ class Deployment:
             select.select([descriptor], [], [])
             os.close(descriptor)
 
-    def load_validator_key(self, index):
-        return load_key(self.directory / f"validator-{index}/validator.key")
-
-    def get_guarantor_indices(self, core):
-        return list(self.network.get_guarantors(core, self.network.parameters.get_current_slot()))
-
     async def wait_for_slot(self, slot: int) -> None:
         while self.network.parameters.get_current_slot() < slot:
             await asyncio.sleep(0.1)
-
-    async def wait_for_all_holders(self, report: Report) -> None:
-        """Waits until every validator holds its shard (CE 232). A receipt shows only a quorum."""
-
-        async def is_holder(index: int) -> bool:
-            with suppress(CoreguardError):
-                [reply] = await self.send_request(index, 232, [report.position.encode()], 1)
-                return bool(reply == encode_blob(b"\1"))
-            return False
-
-        async with asyncio.timeout(60):
-            for index in range(self.network.parameters.validator_count):
-                while not await is_holder(index):
-                    await asyncio.sleep(0.1)
 
     def submit_with_cli(self, core, data):
         """Returns the CLI's result and the contents of its receipt file."""
@@ -197,59 +141,11 @@ class Deployment:
         path.write_bytes(receipt.encode())
         return run_cli("verify", path, network=self.network_path, file=file)
 
-    @asynccontextmanager
-    async def connect(self, index):
-        connection = await Connection.dial(self.network.id, self.get_validator(index))
-        try:
-            yield connection
-        finally:
-            connection.disconnect()
-
-    async def send_request(self, index, kind, messages, reply_count):
-        async with self.connect(index) as connection:
-            return await connection.send_request(kind, messages, reply_count, 1 << 24)
-
-    @asynccontextmanager
-    async def mock_validators(self, indices, replies_by_kind):
-        """Yields a network in which mocks have the addresses of `indices`, and the kinds received.
-
-        A mock answers with `replies_by_kind[kind]`, and is silent on other streams.
-        """
-        received_kinds, servers, tasks, writers = [], [], [], []
-
-        async def send_replies(reader, writer):
-            writers.append(writer)
-            [kind] = await reader.readexactly(1)
-            received_kinds.append(kind)
-            if kind in replies_by_kind:
-                for reply in replies_by_kind[kind]:
-                    writer.write(encode_int(len(reply), 4) + reply)
-                writer.write_eof()
-
-        def accept_stream(reader, writer):
-            tasks.append(asyncio.create_task(send_replies(reader, writer)))
-
-        [record] = self.network.records
-        validators = list(record.roster.validators)
-        for index in indices:
-            key = self.load_validator_key(index)
-            configuration = QuicConfiguration(
-                is_client=False,
-                alpn_protocols=[get_alpn(self.network.id)],
-                certificate=build_certificate(key),
-                private_key=key,
-            )
-            servers.append(
-                await serve(
-                    "127.0.0.1", 0, configuration=configuration, stream_handler=accept_stream
-                )
-            )
-            assert servers[-1]._transport
-            _, port = servers[-1]._transport.get_extra_info("sockname")
-            validators[index] = replace(validators[index], port=port)
-        record = replace(record, roster=replace(record.roster, validators=tuple(validators)))
-        try:
-            yield replace(self.network, records=(record,)), received_kinds
-        finally:
-            for resource in [*writers, *servers]:
-                resource.close()
+    def run_script(self, script, *arguments, prefix=()):
+        """Runs `script` in a new interpreter, in which `network` and `key` are defined."""
+        prelude = "import asyncio, os, sys\nfrom coreguard import *\n"
+        prelude += "network, key = Network.load('network.json'), load_key('builder.key')\n"
+        command = [*prefix, sys.executable, "-c", prelude + script, *arguments]
+        return subprocess.run(
+            command, cwd=self.directory, capture_output=True, text=True, timeout=120
+        )

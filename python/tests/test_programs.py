@@ -1,33 +1,25 @@
-"""PVM programs, and the descriptions of packages."""
+"""PVM programs, report checks and the descriptions of packages."""
 
+import asyncio
+import sys
+from contextlib import suppress
 from dataclasses import replace
 from functools import partial
 from pathlib import Path
 
 import pytest
-from harness import BINARY, generate_data, run_cli
+from harness import generate_data, load_program, run_cli
 
 from coreguard import (
-    Client,
     Description,
     Import,
-    InvalidDataError,
     Journal,
     OutcomeUnknownError,
-    Program,
-    Reason,
     Refinement,
-    RejectedError,
     ReportMismatchError,
+    UnavailableError,
     WorkError,
 )
-from coreguard.bundle import verify_bundle
-from coreguard.erasure import encode_shards
-
-
-def load_program(name, export_count=0, **options):
-    path = Path(__file__).parents[2] / f"programs/blobs/{name}.jam"
-    return Program(path.read_bytes(), export_count, **options)
 
 
 async def test_description_of_a_pvm_package_agrees_with_the_cli(devnet, client, receipt):
@@ -35,31 +27,11 @@ async def test_description_of_a_pvm_package_agrees_with_the_cli(devnet, client, 
     imports = (Import(exporter.segments_root, 7), Import(exporter.package_hash, 2, True))
     program = load_program("hello", payload=b"world")
     package = devnet.build_package(0, b"", program=program, imports=imports)
-    submitted = await client.submit_package(package, report_check=False)
+    submitted = await client.submit_package(package)
     description = await client.describe_package(submitted.guarantee)
     result = run_cli("audit", network=devnet.network_path, package=f"0x{package.hash.hex()}")
     builder = devnet.key.public_key().public_bytes_raw()
     assert description == Description(builder, (*result["programs"],), (b"Hello world",), imports)
-
-
-async def test_package_whose_report_cannot_be_checked_is_not_sent(devnet, client, tmp_path):
-    program = load_program("hello", payload=b"unchecked")
-    with pytest.raises(ValueError, match="report_check is True"):
-        await client.submit_package(devnet.build_package(0, b"", program=program))
-    with Journal(tmp_path / "journal") as journal:
-        with pytest.raises(ValueError, match="report_check is True"):
-            await client.submit_resumable(devnet.key, 0, b"", journal, program=program)
-        assert not journal.entries
-
-
-async def test_description_is_rebuilt_from_shards_without_guarantors(devnet, receipt):
-    async with (
-        devnet.mock_validators(devnet.get_guarantor_indices(1), {247: [], 138: []}) as (network, _),
-        Client(network) as client,
-    ):
-        description = await client.describe_package(receipt.guarantee)
-    assert description.builder == devnet.key.public_key().public_bytes_raw()
-    assert (description.programs, description.imports) == (("publish",), ())
 
 
 async def test_pvm_exports_are_checked_against_the_builders_refinement(devnet, client, tmp_path):
@@ -87,35 +59,15 @@ async def test_pvm_exports_are_checked_against_the_builders_refinement(devnet, c
 )
 async def test_failed_pvm_program_is_certified_with_its_error(devnet, client, options, expected):
     package = devnet.build_package(1, b"", program=load_program("hello", **options))
-    receipt = await client.submit_package(package, report_check=False)
+    receipt = await client.submit_package(package)
     assert receipt.report.digests[0].result is expected
-
-
-async def test_false_refusals_do_not_reject_a_permitted_pvm_program(devnet):
-    package = devnet.build_package(1, b"", program=load_program("hello", payload=b"refused"))
-    replies = {200: [bytes([3, Reason.UNKNOWN_CODE, 0, 0, 0, 0])], 209: []}
-    async with (
-        devnet.mock_validators(devnet.get_guarantor_indices(1)[:2], replies) as (network, _),
-        Client(network) as client,
-    ):
-        with pytest.raises(OutcomeUnknownError):
-            await client.submit_package(package, report_check=False)
-
-
-@pytest.mark.parametrize(
-    "options", [{"export_count": 3073}, {"refine_gas": 5_000_000_001}, {"payload": bytes(204_800)}]
-)
-async def test_oversize_program_arguments_are_rejected(devnet, client, options):
-    package = devnet.build_package(0, b"", program=load_program("hello", **options))
-    with pytest.raises(RejectedError, match="OVERSIZE"):
-        await client.submit_package(package, report_check=False)
 
 
 async def test_bundle_and_input_of_a_pvm_package_are_fetched(devnet, client, receipt, tmp_path):
     exporter, data, program = receipt.report, generate_data(9_000), load_program("hello")
     imports = (Import(exporter.segments_root, 7), Import(exporter.package_hash, 2, True))
     package = devnet.build_package(2, data, program=program, imports=imports)
-    guarantee = (await client.submit_package(package, report_check=False)).guarantee
+    guarantee = (await client.submit_package(package)).guarantee
     assert await client.fetch_file(guarantee) == data
     bundle = await client.fetch_bundle(guarantee)
     assert bundle.extrinsics == (data, program.blob)
@@ -123,45 +75,58 @@ async def test_bundle_and_input_of_a_pvm_package_are_fetched(devnet, client, rec
     options = {"network": devnet.network_path, "package": f"0x{package.hash.hex()}"}
     run_cli("fetch", "bundle", output=tmp_path / "bundle", **options)
     assert bundle.encoding == (tmp_path / "bundle").read_bytes()
-    for offset in (0, len(package.encoding), -1):
-        damaged = bytearray(bundle.encoding)
-        damaged[offset] ^= 1
-        with pytest.raises(InvalidDataError):
-            verify_bundle(client.network, guarantee.report, bytes(damaged))
+    assert (bundle.header.core, bundle.header.imports) == (2, imports)
 
 
-async def test_import_beyond_the_exports_is_rejected(devnet, client, receipt):
-    report = receipt.report
-    for core, source in enumerate([report.segments_root, report.package_hash]):
-        imports = [Import(source, index, bool(core)) for index in (report.export_count, 0)]
-        with pytest.raises(RejectedError, match="has no segment 131"):
-            await client.submit_package(devnet.build_package(core, b"data", imports=imports))
+@pytest.mark.parametrize(
+    "options", [{"export_count": 3073}, {"refine_gas": 5_000_000_001}, {"payload": bytes(204_800)}]
+)
+def test_oversize_program_arguments_are_refused(devnet, options):
+    with pytest.raises(ValueError, match="the limit is"):
+        devnet.build_package(0, b"", program=load_program("hello", **options))
 
 
-async def test_false_refusals_do_not_reject_an_existing_import(devnet, receipt):
-    package = devnet.build_package(1, b"data", imports=[(receipt.report.segments_root, 130)])
-    replies = {200: [bytes([3, Reason.INDEX_OUT_OF_RANGE, 0, 0, 0, 0])], 209: []}
-    async with (
-        devnet.mock_validators(devnet.get_guarantor_indices(1)[:2], replies) as (network, _),
-        Client(network) as client,
-    ):
-        with pytest.raises(OutcomeUnknownError):
-            await client.submit_package(package)
-
-
-async def test_binary_computes_the_certified_report(devnet, published_package, receipt):
-    async with Client(devnet.network, binary=BINARY) as client:
-        assert await client.compute_report(published_package) == receipt.report
-
-
-async def test_bundle_whose_encoding_has_another_erasure_root_is_rejected(
-    client, receipt, monkeypatch
+async def test_callers_report_is_compared_with_the_certified_one(
+    devnet, client, published_package, receipt
 ):
-    def encode_other_parity(*arguments):
-        *shards, last = encode_shards(*arguments)
-        return [*shards, last ^ 1]
+    submit, report = partial(client.submit_package, published_package), receipt.report
+    for check in (report, client.compute_report):
+        assert (await submit(report_check=check)).report == report
+    other = await client.compute_report(devnet.build_package(1, b"other"))
+    with pytest.raises(ReportMismatchError) as raised:
+        await submit(report_check=other)
+    assert (raised.value.receipt.report, raised.value.expected_report) == (report, other)
 
-    await client.fetch_bundle(receipt.guarantee)
-    monkeypatch.setattr("coreguard.refine.encode_shards", encode_other_parity)
-    with pytest.raises(InvalidDataError, match="not one encoding"):
-        await client.fetch_bundle(receipt.guarantee)
+
+async def test_failed_report_check_gives_an_unknown_outcome(client, published_package):
+    async def raise_unavailable(_):
+        raise UnavailableError("no import")
+
+    with pytest.raises(OutcomeUnknownError, match=r"not checked.*no import"):
+        await client.submit_package(published_package, report_check=raise_unavailable)
+
+
+def list_worker_limits():
+    """Returns the limits of each child process that runs a PVM program."""
+    limits = []
+    for children in Path("/proc/self/task").glob("*/children"):
+        with suppress(OSError):
+            for process in (Path("/proc", each) for each in children.read_text().split()):
+                if (process / "comm").read_text() == "coreguard-pvm\n":
+                    limits.append(" ".join((process / "limits").read_text().split()))
+    return limits
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="workers need Linux")
+async def test_program_runs_in_a_worker_with_a_memory_limit(devnet, client):
+    package = devnet.build_package(0, bytes(10**7), program=load_program("publish", 2437))
+
+    async def compute_reports():
+        while True:
+            await client.compute_report(package)
+
+    task = asyncio.create_task(compute_reports())
+    async with asyncio.timeout(30):
+        while not any(f"Max data size {2 << 30}" in each for each in list_worker_limits()):
+            await asyncio.sleep(0.001)
+    assert task.cancel()

@@ -1,10 +1,8 @@
-"""A coreguard client that speaks JAMNP-S: submit data, verify receipts, fetch proven segments."""
+"""The coreguard client: submit data, verify receipts, follow cores and fetch proven segments."""
 
-from .bundle import Bundle
+from ._native import MAX_FILE_SIZE, SEGMENT_SIZE, Cursor, Journal, Network, verify_receipt
+from .builder import build_package, load_key
 from .client import Client
-from .crypto import load_key
-from .cursor import Cursor
-from .description import Description
 from .errors import (
     BusyError,
     ClockError,
@@ -22,14 +20,21 @@ from .errors import (
     UnconfirmedReceiptError,
 )
 from .follower import Follower
-from .journal import Journal
-from .listing import ListedPackage
-from .merkle import SEGMENT_SIZE, Segment
-from .network import Network
-from .package import MAX_FILE_SIZE, Import, Package, Program, build_package
-from .receipt import Certificate, Guarantee, Receipt, verify_receipt
-from .refine import Refinement
-from .report import Report, WorkError
+from .values import (
+    Bundle,
+    Certificate,
+    Description,
+    Guarantee,
+    Import,
+    ListedPackage,
+    Package,
+    Program,
+    Receipt,
+    Refinement,
+    Report,
+    Segment,
+    WorkError,
+)
 
 __all__ = [
     "MAX_FILE_SIZE",

@@ -4,16 +4,13 @@ from enum import IntEnum
 from typing import TYPE_CHECKING
 
 if TYPE_CHECKING:
-    from .cursor import Cursor
-    from .listing import ListedPackage
-    from .receipt import Receipt
-    from .report import Report
+    from ._native import Cursor
+    from .values import ListedPackage, Receipt, Report
 
 
 class Reason(IntEnum):
     """The low byte of a refusal's error code."""
 
-    CANCELLED = 0
     MALFORMED = 1
     OVERSIZE = 2
     UNSUPPORTED = 3
@@ -50,9 +47,6 @@ class Reason(IntEnum):
     DISK_FULL = 39
 
 
-_PERMANENT_REASONS = frozenset({1, 2, 5, 6, 7, 9, 11, 12, 14, 15, 17, 19})
-
-
 class CoreguardError(Exception):
     """The base class of every exception that a file or a validator can cause."""
 
@@ -76,85 +70,68 @@ class UnconfirmedReceiptError(UnavailableError):
 class IncompleteListingError(UnavailableError):
     """Not every validator of the last known record confirms that the schedule has ended."""
 
-    def __init__(self, packages: "list[ListedPackage]", cause: CoreguardError) -> None:
+    def __init__(self, message: str, packages: "list[ListedPackage]") -> None:
+        super().__init__(message)
         self.packages = packages
         """What those validators list, oldest first. If they were replaced, more may exist."""
-        super().__init__(f"the listing of {len(packages)} packages may be incomplete: {cause}")
 
 
 class RefusedError(CoreguardError):
-    """A validator refused a request. `reason` is a plain `int` if this version lacks it."""
+    """A validator refused a request. `reason` is a plain `int` if `Reason` lacks it."""
 
-    def __init__(self, reason: int, retry_ms: int) -> None:
+    def __init__(self, message: str, reason: int, retry_ms: int, is_permanent: bool) -> None:
+        super().__init__(message)
         self.reason = Reason(reason) if reason in list(Reason) else reason
         self.retry_ms = retry_ms
-        super().__init__(f"refused with {self.reason!r}, retry_ms={retry_ms}")
-
-    @property
-    def is_permanent(self) -> bool:
+        self.is_permanent = is_permanent
         """Whether every honest validator would repeat the refusal."""
-        return self.reason in _PERMANENT_REASONS
-
-
-class ClockError(CoreguardError):
-    """The local clock is `offset_ms` ahead of two validators' clocks; negative if it is behind."""
-
-    def __init__(self, offset_ms: int) -> None:
-        self.offset_ms = offset_ms
-        direction = "ahead of" if offset_ms > 0 else "behind"
-        super().__init__(f"the local clock is {abs(offset_ms)} ms {direction} the validators'")
 
 
 class RejectedError(RefusedError):
     """The client has verified that a package is not guaranteed and cannot be."""
 
-    def __init__(self, reason: Reason, detail: str) -> None:
-        super().__init__(reason, 0)
-        self.args = (f"the package is rejected with {reason!r}: {detail}",)
+
+class ClockError(CoreguardError):
+    """The local clock is `offset_ms` ahead of the validators' clocks; negative if it is behind."""
+
+    def __init__(self, message: str, offset_ms: int) -> None:
+        super().__init__(message)
+        self.offset_ms = offset_ms
 
 
 class ExpiredError(CoreguardError):
     """A package has no receipt and never gets one, so its data may be anchored again."""
 
-    def __init__(self, package_hash: bytes, cause: CoreguardError | None) -> None:
+    def __init__(self, message: str, cause: CoreguardError) -> None:
+        super().__init__(message)
         self.cause = cause
-        """The most specific obstacle, or `None` if this call sent nothing."""
-        suffix = f": {cause}" if cause else ""
-        super().__init__(f"package 0x{package_hash.hex()} expired without a receipt{suffix}")
+        """The most specific obstacle."""
 
 
 class OutcomeUnknownError(UnavailableError):
     """A package may be certified, now or later. Submit the same bytes again."""
 
-    def __init__(self, package_hash: bytes, cause: CoreguardError) -> None:
+    def __init__(self, message: str, cause: CoreguardError) -> None:
+        super().__init__(message)
         self.cause = cause
         """The most specific obstacle, such as a `RefusedError` or a `ClockError`."""
-        super().__init__(f"the outcome of package 0x{package_hash.hex()} is unknown: {cause}")
 
 
 class ReportMismatchError(CoreguardError):
     """Two guarantors had a false report certified. Submit the work again to another group."""
 
-    def __init__(self, receipt: "Receipt", expected_report: "Report | None") -> None:
+    def __init__(self, message: str, receipt: "Receipt", expected_report: "Report | None") -> None:
+        super().__init__(message)
         self.receipt = receipt
         """The evidence, for `coreguard audit --receipt`."""
         self.expected_report = expected_report
-        """`None` if an import is neither available nor proven in the certified bundle."""
-        report, signers = receipt.report, [index for index, _ in receipt.guarantee.signatures]
-        super().__init__(
-            f"validators {signers} signed report 0x{report.hash.hex()} for package "
-            f"0x{report.package_hash.hex()}, expected "
-            + (f"0x{expected_report.hash.hex()}" if expected_report else "none: an import is false")
-        )
+        """`None` if the imports were unavailable, and an audit of `receipt` failed instead."""
 
 
 class ExpiredCursorError(CoreguardError):
     """Packages that a follower has not returned may have left retention."""
 
-    def __init__(self, slot: int, next_cursor: "Cursor | None" = None) -> None:
+    def __init__(self, message: str, next_cursor: "Cursor | None") -> None:
+        super().__init__(message)
         self.next_cursor = next_cursor
         """If only unconfirmed reports have expired, the cursor that continues without them."""
-        advice = "start with a new cursor" if next_cursor is None else "continue from next_cursor"
-        super().__init__(
-            f"the cursor is at slot {slot}, which is no longer retained; to accept that, {advice}"
-        )

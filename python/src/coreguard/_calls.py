@@ -1,0 +1,74 @@
+"""Lets coroutines wait for the futures of the Rust client."""
+
+import asyncio
+import logging
+import sys
+from collections.abc import Callable
+from contextlib import suppress
+from functools import cache, partial
+from threading import Thread
+from typing import Any, Generic, TypeVar
+
+from . import _native
+from ._native import Call
+
+T = TypeVar("T")
+
+# In a PVM worker, the library takes over the process as soon as it is loaded.
+_WORKER_SCRIPT = (
+    "import sys, _imp; _imp.create_dynamic(type(sys.__spec__)('_native', None, origin=sys.argv[1]))"
+)
+
+
+@cache
+def start_runtime() -> None:
+    """Starts the threads that all clients share."""
+    _native.start_runtime([sys.executable, "-I", "-S", "-c", _WORKER_SCRIPT, _native.__file__])
+    Thread(target=_dispatch_messages, name="coreguard", daemon=True).start()
+
+
+def _dispatch_messages() -> None:
+    while True:
+        message = _native.receive_message()
+        if isinstance(message, tuple):
+            logging.getLogger("coreguard").log(message[0], "%s", message[1])
+            continue
+        with suppress(RuntimeError):  # The event loop of a cancelled call may be closed.
+            message()
+
+
+async def run_call(call: Call[T], on_event: Callable[[Any], object] | None = None) -> T:
+    """Returns the result of `call`. After a cancellation, its future no longer runs."""
+    is_woken = asyncio.Event()
+    wake = partial(asyncio.get_running_loop().call_soon_threadsafe, is_woken.set)
+    try:
+        while True:
+            events, has_ended = call.poll_events(wake)
+            if on_event:
+                for event in events:
+                    on_event(event)
+            if has_ended:
+                break
+            await is_woken.wait()
+            is_woken.clear()
+    finally:
+        call.stop_task()
+    return call.take_result()
+
+
+class CallSequence(Generic[T]):
+    """The results of one call after another. Each call must be cancel-safe in Rust.
+
+    A call can end just before its coroutine is cancelled. Its result is then the next one.
+    """
+
+    def __init__(self, start_call: Callable[[], Call[T]]) -> None:
+        self._start_call = start_call
+        self._call: Call[T] | None = None
+        self._lock = asyncio.Lock()
+
+    async def receive_next(self) -> T:
+        async with self._lock:
+            if self._call is None or not self._call.has_result:
+                self._call = self._start_call()
+            return await run_call(self._call)
