@@ -2,6 +2,7 @@
 
 use std::{
     fs,
+    io::Write,
     path::{Path, PathBuf},
     process::ExitCode,
 };
@@ -14,7 +15,7 @@ use coreguard_testbed::{
     NotRunnable, RunOptions,
     checker::MergedRun,
     cluster::Deployment,
-    report::{LatencyPlot, Report},
+    report::{LatencyPlot, Report, SlotTable},
     run_scenario,
     scenario::{Overrides, ScenarioError},
     summary::Summary,
@@ -55,6 +56,12 @@ enum Command {
         #[arg(long, value_name = "FILE")]
         output: PathBuf,
     },
+    /// Prints the packages, CPU time and traffic of each slot of one run
+    Slots {
+        /// One file per host, written by `run`
+        #[arg(required = true)]
+        summaries: Vec<PathBuf>,
+    },
     #[command(hide = true)]
     Validator(validator::Arguments),
 }
@@ -89,6 +96,7 @@ fn main() -> ExitCode {
             .and_then(Report::new)
             .and_then(|merged| publish_report(&merged, report.as_deref())),
         Command::Plot { summaries, output } => write_plot(&summaries, &output).map(|()| true),
+        Command::Slots { summaries } => print_slots(&summaries).map(|()| true),
         Command::Validator(arguments) => validator::run(arguments).map(|()| true),
     };
     match result {
@@ -184,6 +192,11 @@ fn publish_report(report: &Report, json_path: Option<&Path>) -> anyhow::Result<b
 fn write_plot(summary_paths: &[PathBuf], output_path: &Path) -> anyhow::Result<()> {
     let run = MergedRun::new(read_summaries(summary_paths)?)?;
     write_file(output_path, LatencyPlot::new(&run).to_string())
+}
+
+fn print_slots(summary_paths: &[PathBuf]) -> anyhow::Result<()> {
+    let run = MergedRun::new(read_summaries(summary_paths)?)?;
+    Ok(write!(std::io::stdout(), "{}", SlotTable(&run))?)
 }
 
 fn read_summaries(paths: &[PathBuf]) -> anyhow::Result<Vec<Summary>> {

@@ -31,6 +31,10 @@ pub struct Usage {
     pub sent_bytes: u64,
     /// Sent bytes that QUIC declared lost.
     pub lost_bytes: u64,
+    /// Handshakes started.
+    pub dial_count: u64,
+    /// Streams opened, by their kind.
+    pub stream_counts: BTreeMap<u8, u64>,
 }
 
 impl Usage {
@@ -39,6 +43,10 @@ impl Usage {
         for (pool, &cpu_us) in &other.cpu_us {
             apply(self.cpu_us.entry(pool.clone()).or_default(), cpu_us);
         }
+        for (&kind, &count) in &other.stream_counts {
+            apply(self.stream_counts.entry(kind).or_default(), count);
+        }
+        apply(&mut self.dial_count, other.dial_count);
         apply(&mut self.elapsed_us, other.elapsed_us);
         apply(&mut self.context_switch_count, other.context_switch_count);
         apply(&mut self.flush_count, other.flush_count);

@@ -2,6 +2,7 @@
 //! and displays as text.
 
 mod plot;
+mod slots;
 mod tail;
 mod text;
 
@@ -10,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::Serialize;
 
 use self::tail::CriticalPaths;
-pub use self::{plot::LatencyPlot, tail::PathBreakdown};
+pub use self::{plot::LatencyPlot, slots::SlotTable, tail::PathBreakdown};
 use crate::{
     checker::{Check, MergedRun, check_expectations, check_invariants, get_percentile},
     scenario::{Expectation, Overrides, SlotRange},

@@ -13,6 +13,7 @@ use rand::{Rng, rngs::SmallRng};
 
 use super::{
     fault_state::FaultState,
+    meter::Meter,
     recorder::Recorder,
     sabotage::{Forger, sign_other_report},
 };
@@ -22,6 +23,7 @@ use crate::scenario::FaultKind;
 pub(super) struct FaultyInterceptor {
     pub faults: Arc<FaultState>,
     pub recorder: Arc<Recorder>,
+    pub meter: Arc<Meter>,
     pub forger: Option<Forger>,
     pub key: SigningKey,
     pub segment_shard_len: usize,
@@ -111,6 +113,9 @@ impl FaultyInterceptor {
 
 impl Interceptor for FaultyInterceptor {
     fn intercept(&self, context: &MessageContext, mut message: Bytes) -> Option<Bytes> {
+        if context.is_initiator && context.message_index == 0 {
+            self.meter.count_stream(context.kind);
+        }
         if is_served_data(context) {
             if self.faults.is_active(FaultKind::Mute) {
                 return None;

@@ -1,7 +1,7 @@
 //! Measures this process's [`Usage`].
 
 use std::{
-    collections::HashMap,
+    collections::{BTreeMap, HashMap},
     fs::{self, File},
     mem::replace,
     os::unix::fs::FileExt,
@@ -19,6 +19,7 @@ pub(super) struct Meter {
     start: Instant,
     flush_count: AtomicU64,
     shard_count: AtomicU64,
+    stream_counts: Mutex<BTreeMap<u8, u64>>,
     threads: Mutex<Threads>,
 }
 
@@ -41,8 +42,8 @@ struct ThreadSample {
 
 impl Meter {
     pub fn new() -> Self {
-        let (flush_count, shard_count, threads) = Default::default();
-        Self { start: Instant::now(), flush_count, shard_count, threads }
+        let (flush_count, shard_count, stream_counts, threads) = Default::default();
+        Self { start: Instant::now(), flush_count, shard_count, stream_counts, threads }
     }
 
     pub fn count_flush(&self) {
@@ -51,6 +52,14 @@ impl Meter {
 
     pub fn count_shard(&self) {
         self.shard_count.fetch_add(1, Relaxed);
+    }
+
+    pub fn count_stream(&self, stream_kind: u8) {
+        *self.stream_counts.lock().entry(stream_kind).or_default() += 1;
+    }
+
+    pub fn get_stream_counts(&self) -> BTreeMap<u8, u64> {
+        self.stream_counts.lock().clone()
     }
 
     /// Returns the usage since the process started, without the network's counters.

@@ -178,6 +178,7 @@ fn build_environment(
     let interceptor = FaultyInterceptor {
         faults: faults.clone(),
         recorder: recorder.clone(),
+        meter: meter.clone(),
         forger: sabotage.map(|sabotage| Forger { sabotage, key: derive_key() }),
         key: derive_key(),
         segment_shard_len: network.parameters().code().segment_shard_len(),
@@ -238,6 +239,8 @@ async fn record_slot_usage(node: &Node, timebase: Timebase, recorder: &Recorder,
             datagram_count: network.sent_datagrams,
             sent_bytes: network.sent_bytes,
             lost_bytes: network.lost_bytes,
+            dial_count: network.dial_count,
+            stream_counts: meter.get_stream_counts(),
             ..meter.measure_usage()
         }
     };

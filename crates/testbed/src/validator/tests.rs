@@ -39,7 +39,8 @@ fn build_interceptor(faults: Arc<FaultState>, history_path: &Path) -> FaultyInte
     let recorder = Arc::new(Recorder::open(history_path, 0, 0, None, faults.clone()).unwrap());
     let rng = Mutex::new(SmallRng::seed_from_u64(1));
     let key = get_seed(0).derive_signing_key();
-    FaultyInterceptor { faults, recorder, forger: None, key, segment_shard_len: 12, rng }
+    let meter = Arc::new(Meter::new());
+    FaultyInterceptor { faults, recorder, meter, forger: None, key, segment_shard_len: 12, rng }
 }
 
 fn build_context(kind: u8, is_initiator: bool, message_index: usize) -> MessageContext {

@@ -78,6 +78,11 @@ fn smoke_split_over_three_hosts_merges_into_one_report() -> anyhow::Result<()> {
     let arguments = ["report", "0", "1", "2", "--report", "report.json"];
     let output = create_command(directory.path(), &arguments).output()?;
     assert_eq!(read_passed_report(directory.path(), &output)?["classes"][0]["available_count"], 24);
+    let table =
+        describe_output(&create_command(directory.path(), &["slots", "0", "1", "2"]).output()?);
+    let row = table.lines().find(|row| row.starts_with("   2 ")).unwrap_or_default();
+    assert!(row.split_whitespace().take(3).eq(["2", "3", "3"]), "{table}");
+    assert!(row.split_whitespace().any(|field| field.contains(':')), "{table}");
     Ok(())
 }
 
