@@ -253,6 +253,12 @@ impl Endpoint {
         self.engine.lock().ping_silent_validators(max_count);
     }
 
+    /// Pings `id` if its connection has been silent for a second, so that it becomes unreachable if
+    /// it is down.
+    pub fn ping_if_silent(&self, id: &PeerId) {
+        self.engine.lock().ping_if_silent(id);
+    }
+
     /// Sends `frames` as the payload of one batch, so that a test can send malformed ones. Returns
     /// whether a connection to `peer` supports batches.
     #[cfg(feature = "fault-injection")]

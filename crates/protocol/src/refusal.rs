@@ -62,7 +62,7 @@ pub enum Reason {
     LocalFailure = 26,
     #[error("no second guarantor signed the report")]
     NoCosigner = 27,
-    #[error("fewer than a quorum of validators assured the package")]
+    #[error("no quorum: too many validators are unreachable, or did not assure the package")]
     NoQuorum = 28,
     #[error("the guarantee is invalid")]
     BadGuarantee = 29,

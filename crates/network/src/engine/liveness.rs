@@ -166,6 +166,12 @@ impl Connection {
         self.liveness.expect_acknowledgement(0, now);
     }
 
+    /// Returns whether nothing has arrived for `PING_INTERVAL`, and no acknowledgement is awaited.
+    fn is_silent(&self, now: Instant) -> bool {
+        let Liveness { unanswered_since, received_at, .. } = self.liveness;
+        self.is_established && unanswered_since.is_none() && received_at + PING_INTERVAL <= now
+    }
+
     /// Returns when the connection next needs attention.
     pub fn get_deadline(&mut self, usage: Usage) -> Option<Deadline> {
         let action_deadline = self.get_next_action(usage).map(|(deadline, _)| deadline);
@@ -411,21 +417,23 @@ impl Engine {
     /// They take turns in key order, which is unrelated to their indices and locations.
     pub fn ping_silent_validators(&mut self, max_count: usize) {
         let (now, cursor) = (get_now(), self.prober.last_pinged_id.0);
-        let is_silent = |connection: &Connection| {
-            let Liveness { unanswered_since, received_at, .. } = connection.liveness;
-            connection.is_established
-                && unanswered_since.is_none()
-                && received_at + PING_INTERVAL <= now
-        };
         let silent: Vec<_> = (self.peers.range((Excluded(cursor), Unbounded)))
             .chain(self.peers.range(..=cursor))
             .filter(|(_, peer)| peer.is_validator)
             .filter_map(|(id, peer)| Some((PeerId(*id), peer.connection?)))
-            .filter(|&(_, key)| is_silent(&self.connections[key]))
+            .filter(|&(_, key)| self.connections[key].is_silent(now))
             .take(max_count)
             .collect();
         for (id, key) in silent {
             self.prober.last_pinged_id = id;
+            self.connections[key].send_ping(now);
+            self.mark_dirty(key);
+        }
+    }
+
+    pub fn ping_if_silent(&mut self, id: &PeerId) {
+        let (now, connection) = (get_now(), self.peers.get(&id.0).and_then(|peer| peer.connection));
+        if let Some(key) = connection.filter(|&key| self.connections[key].is_silent(now)) {
             self.connections[key].send_ping(now);
             self.mark_dirty(key);
         }

@@ -157,13 +157,14 @@ impl<'a> Pusher<'a> {
         let Distributor { chain, endpoint, supervisor, .. } = self.distributor;
         let holders = self.get_holders()?;
         let is_unreachable = |peer: &PeerDetails| endpoint.get_peer_state(&peer.id).is_unreachable;
-        // Without a quorum, every package would repeat the shards of the same dead validators.
-        if rank > 0
-            && validators
-                .iter()
-                .all(|&index| is_unreachable(&holders.get_validator(index).to_peer()))
-        {
-            return Err(Reason::Timeout.into());
+        if rank > 0 {
+            let members = validators.iter().map(|&index| holders.get_validator(index).to_peer());
+            // Without a quorum, every package would repeat the shards of the same dead validators.
+            if members.clone().all(|member| is_unreachable(&member)) {
+                return Err(Reason::Timeout.into());
+            }
+            // Only their relay sends to them, so nothing else shows this validator that they are down.
+            members.for_each(|member| endpoint.ping_if_silent(&member.id));
         }
         let candidates = Rows::new(chain.parameters()).list_relays(validators[0], holders.index());
         let mut candidates = Vec::from_iter(candidates);

@@ -25,7 +25,13 @@ use super::{
     scheduler::{CATCH_UP_SLOTS, Claim, Scheduler},
     table::Jobs,
 };
-use crate::{Settings, chain::Chain, custody::Catalog, limits::LoadMonitor, signer::Signer};
+use crate::{
+    Settings,
+    chain::{Chain, Peers},
+    custody::Catalog,
+    limits::LoadMonitor,
+    signer::Signer,
+};
 
 /// A moderately loaded lead admits an old package only if no other has arrived for this long.
 const BACKLOG_IDLE_SLOTS: Slot = 2;
@@ -39,6 +45,7 @@ pub enum Origin {
 
 pub struct Admission {
     chain: Arc<Chain>,
+    peers: Peers,
     signer: Arc<Signer>,
     refiner: Arc<dyn Refiner>,
     load: Arc<LoadMonitor>,
@@ -82,6 +89,7 @@ impl Admission {
             || Mutex::new(AdmissionRates::new(handles.chain.timing.slot, Instant::now()));
         Self {
             chain: handles.chain.clone(),
+            peers: Peers { chain: handles.chain.clone(), endpoint: handles.endpoint.clone() },
             signer: handles.signer.clone(),
             refiner: handles.refiner.clone(),
             load: handles.load.clone(),
@@ -136,6 +144,9 @@ impl Admission {
     /// Returns a job for `checked`, if there is capacity for it beside `jobs`.
     pub fn create_job(&self, checked: CheckedPackage, jobs: &Jobs) -> Result<Job, Refusal> {
         let (claim, is_lead) = (self.build_claim(&checked), checked.origin == Origin::Builder);
+        if is_lead {
+            self.check_quorum()?;
+        }
         self.check_capacity(&checked, &claim, jobs)
             .inspect_err(|&refusal| self.overload.record_refusal(claim.account.0, refusal))?;
         let was_signed = self.signer.has_signed(&checked.package);
@@ -148,6 +159,17 @@ impl Admission {
             was_signed,
             checked.is_repeated,
         ))
+    }
+
+    /// A report that is signed without a quorum gets neither a receipt nor an exclusion until repair
+    /// has reached it. Only unanswered traffic counts, so a validator that is still dialing admits.
+    fn check_quorum(&self) -> Result<(), Refusal> {
+        let parameters = self.chain.parameters();
+        let max_unreachable_count = usize::from(parameters.validator_count) - parameters.quorum();
+        if self.peers.count_connections().unreachable_count > max_unreachable_count {
+            return Err(Reason::NoQuorum.retry_after(self.chain.timing.overload_retry_delay));
+        }
+        Ok(())
     }
 
     /// A package that is early by less than the allowed skew is held, not refused.

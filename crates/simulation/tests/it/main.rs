@@ -31,6 +31,7 @@ mod ledger_events;
 mod outcomes;
 mod overload;
 mod peer_budgets;
+mod quorum_loss;
 mod random;
 mod rebinding;
 mod repair;
