@@ -11,7 +11,7 @@ use coreguard_protocol::{
 };
 use coreguard_refine::BuiltinRefiner;
 use coreguard_simulation::{
-    Cluster, ClusterConfig, FaultyPeer, Forgery, Pair, RepeatedKey, Route, TestPackage,
+    Cluster, ClusterConfig, FaultyPeer, Forgery, Pair, RepeatedKey, Route, TestPackage, get_peer,
 };
 use coreguard_store::{Fault, FaultKind};
 use tokio::time::sleep;
@@ -265,7 +265,15 @@ fn uncertified_honest_copies_of_its_segments_root_do_not_hide_a_package() {
         let mut exporter = Exporter::certify(cluster).await;
         cluster.wait_slots(1).await;
         let (builder, group) = (cluster.create_client(), cluster.get_guarantors(0));
-        cluster.isolate(&[&group[..], &[*cluster.list_clients().end()]].concat());
+        // A group that is cut off refuses packages, so only its messages to the others are stalled.
+        for host in group {
+            let others = list_non_guarantors(cluster, 0);
+            let other_ids = Vec::from_iter(others.into_iter().map(|other| get_peer(other).id));
+            cluster.get_host(host).behavior.lock().rewrite =
+                Some(Box::new(move |context, message| {
+                    (!other_ids.contains(&context.peer)).then_some(message)
+                }));
+        }
         let timeout = cluster.parameters().slot_duration() / 2;
         for index in 0..20 {
             let copy = cluster.prepare(0, build_publication().refine_gas_limit((1 << 30) + index));
@@ -274,7 +282,7 @@ fn uncertified_honest_copies_of_its_segments_root_do_not_hide_a_package() {
             assert!(group.iter().all(|&host| cluster.observer.has_signed(host, &copy)));
         }
         cluster.restart(group).await;
-        cluster.isolate(&[]);
+        group.iter().for_each(|&host| cluster.get_host(host).behavior.lock().rewrite = None);
         cluster.wait_slots(60).await;
         exporter.check_usable_across_restart(cluster).await;
     });
