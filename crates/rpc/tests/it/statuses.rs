@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use coreguard_client::{Client, SignedPackage};
-use coreguard_node::Event;
-use coreguard_protocol::{Parameters, WorkPackageHash};
+use coreguard_network::{Endpoint, EndpointConfig, Role};
+use coreguard_node::{Event, Node};
+use coreguard_protocol::{Parameters, Validator, WorkPackageHash, development};
 use coreguard_rpc::Server;
 use jsonrpsee::{
     core::{
@@ -109,12 +110,24 @@ async fn guaranteed_package_that_a_quorum_excludes_ends_as_expired() {
         wait_until(async || Arc::strong_count(&node) == 1).await;
         Arc::into_inner(node).unwrap().shutdown().await;
     }
+    // The pair signs only while the others are reachable. These endpoints serve no stream.
+    let start_endpoint = |&index: &usize| {
+        let secret_key = development::get_seed(index as u32).derive_signing_key().to_secret_bytes();
+        let config = EndpointConfig::new(secret_key, test.network.id(), Role::Validator);
+        let endpoint = Endpoint::new(config, environments[index].socket.clone()).unwrap();
+        endpoint.set_validators(epoch.roster().validators.iter().map(Validator::to_peer).collect());
+        endpoint
+    };
+    let endpoints = Vec::from_iter(others.iter().map(start_endpoint));
+    let is_connected = |node: &Arc<Node>| node.count_connections().unreachable_count == 0;
+    wait_until(async || nodes.iter().flatten().all(is_connected)).await;
     let mut events = nodes[cosigner].as_ref().unwrap().subscribe();
     let submitter = servers[submitter].as_ref().unwrap();
     let package = test.sign_package(0, &build_file(100), &get_builder_key());
     let restart_others = async {
         client.wait_for_slot(client.parameters().get_settled_slot(package.anchor_slot)).await;
-        for &index in &others {
+        for (&index, endpoint) in others.iter().zip(endpoints) {
+            endpoint.close().await;
             nodes[index] = Some(test.start_node(index as u32, environments[index].clone()).await);
         }
     };
