@@ -53,11 +53,17 @@ fn check_class(run: &MergedRun, expectation: &Expectation, class: usize) -> Vec<
     let available_share = available.len() as f64 / offered.len() as f64;
     let stall = run.get_longest_stall(&eligible) as f64;
     let offered_in_slot_min = expectation.offered_in_slot_min.map(Bound::Min);
+    let offered_in_deadline_min = expectation.offered_in_deadline_min.map(Bound::Min);
+    let valid_latencies_ms = || valid.iter().map(|package| package.latency_ms());
+    let in_deadline_count =
+        valid_latencies_ms().filter(|&ms| Some(ms) <= expectation.deadline_ms).count();
+    let in_deadline_share = in_deadline_count as f64 / valid.len() as f64;
     let in_slot_min = expectation.in_slot_min.map(Bound::Min);
     [
         ("p99_ms", expectation.p99_ms.map(Bound::Max), &eligible, p99_ms),
         ("in_slot_min", in_slot_min, &eligible, get_in_slot_share(&eligible)),
         ("offered_in_slot_min", offered_in_slot_min, &valid, get_in_slot_share(&valid)),
+        ("offered_in_deadline_min", offered_in_deadline_min, &valid, in_deadline_share),
         ("stall_max", expectation.stall_max.map(Bound::Max), &eligible, stall),
         ("available_min", expectation.available_min.map(Bound::Min), &offered, available_share),
         ("available_max", expectation.available_max.map(Bound::Max), &offered, available_share),
@@ -66,6 +72,8 @@ fn check_class(run: &MergedRun, expectation: &Expectation, class: usize) -> Vec<
     .filter_map(|(key, bound, packages, observed)| {
         let name = format!("{key} {slots} {}", run.scenario.rollups[class].name);
         let mut check = Check::from_bound(name, packages.len(), observed, bound?);
+        check.p99_ms =
+            (key == "offered_in_deadline_min").then(|| get_percentile(valid_latencies_ms(), 0.99));
         if !check.is_passed && key != "available_max" {
             let mut packages = packages.clone();
             packages.sort_by(|left, right| right.overhead_ms().total_cmp(&left.overhead_ms()));

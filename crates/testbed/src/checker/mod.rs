@@ -41,6 +41,8 @@ pub struct Check {
     pub observed: Option<f64>,
     /// The scenario's bound.
     pub bound: Option<Bound>,
+    /// For `offered_in_deadline_min`, the p99 of the items' latency.
+    pub p99_ms: Option<f64>,
     /// The packages that contributed most to a failure.
     pub slowest_package_ids: Vec<u32>,
 }
@@ -59,7 +61,15 @@ impl Check {
     pub fn from_tally(name: impl Into<String>, tally: Tally) -> Self {
         let is_passed = tally.item_count > 0 && tally.violation_count == 0;
         let (name, slowest_package_ids) = (name.into(), Vec::new());
-        Self { name, is_passed, tally, observed: None, bound: None, slowest_package_ids }
+        Self {
+            name,
+            is_passed,
+            tally,
+            observed: None,
+            bound: None,
+            p99_ms: None,
+            slowest_package_ids,
+        }
     }
 
     /// Returns a check that passes if there were items and `observed` is within `bound`.

@@ -87,6 +87,18 @@ fn bounds_count_a_missing_receipt_as_infinite_latency() {
 }
 
 #[test]
+fn deadline_includes_refine_and_ineligible_packages() {
+    let mut summaries =
+        create_summaries("slots = [0, 10]\ndeadline_ms = 300\noffered_in_deadline_min = 0.95");
+    assert_eq!(evaluate_check(&summaries, "offered_in_deadline_min"), (true, Some(1.0)));
+    let package = &mut summaries[0].packages[3];
+    (package.is_first, package.receipt_ms) = (false, Some(350.0));
+    assert_eq!(evaluate_check(&summaries, "offered_in_deadline_min"), (false, Some(0.9)));
+    let text = Report::new(summaries.into()).unwrap().to_string();
+    assert!(text.contains("over 10 items with a p99 of 350 ms"), "{text}");
+}
+
+#[test]
 fn plot_shows_each_offered_package_and_the_faults_of_all_hosts() {
     let mut summaries = create_summaries("slots = [0, 10]");
     summaries[0].packages[3].receipt_ms = None;

@@ -199,7 +199,8 @@ fn estimate_disk_bytes(scenario: &Scenario, layout: &Layout) -> u64 {
         let segment_count = load.imports.draw(&mut rng) + load.exports.draw(&mut rng);
         let bundle_len = load.bytes.draw(&mut rng).min(jam_types::max_input().into());
         let package_len = bundle_len + segment_count * SEGMENT_LEN as f64;
-        byte_count += load.per_slot * (package_len / threshold + DISK_OVERHEAD_PER_SHARD);
+        byte_count += load.get_packages_per_slot(scenario.get_written_slot_ms())
+            * (package_len / threshold + DISK_OVERHEAD_PER_SHARD);
     }
     let retained_share = (f64::from(parameters.get_expiry_slot(0)) / scenario.slots).min(1.0);
     (byte_count * retained_share) as u64

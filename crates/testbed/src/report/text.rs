@@ -236,7 +236,8 @@ impl Display for Check {
                     Bound::Max(max) => ("at most", max),
                 };
                 let observed = (observed * 1e4).round() / 1e4;
-                write!(output, "{observed}, expected {relation} {limit}, over {count} items")
+                write!(output, "{observed}, expected {relation} {limit}, over {count} items")?;
+                self.p99_ms.map_or(Ok(()), |p99_ms| write!(output, " with a p99 of {p99_ms:.0} ms"))
             }
         }
     }

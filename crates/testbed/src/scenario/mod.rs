@@ -176,6 +176,8 @@ pub struct Expectation {
     pub p99_ms: Option<f64>,
     pub in_slot_min: Option<f64>,
     pub offered_in_slot_min: Option<f64>,
+    pub deadline_ms: Option<f64>,
+    pub offered_in_deadline_min: Option<f64>,
     pub stall_max: Option<f64>,
     pub available_min: Option<f64>,
     pub available_max: Option<f64>,
@@ -237,7 +239,7 @@ impl Scenario {
         Ok(self)
     }
 
-    /// Returns the slot length that `offset_ms` refers to.
+    /// Returns the slot length that `offset_ms` and `interval_ms` refer to.
     pub fn get_written_slot_ms(&self) -> f64 {
         self.written_slot_ms.unwrap_or(self.cluster.slot_ms).into()
     }

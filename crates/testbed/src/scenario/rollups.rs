@@ -88,6 +88,8 @@ pub struct Load {
     pub refine_ms: Dist,
     pub offset_ms: Dist,
     pub per_slot: f64,
+    /// Replaces `per_slot` and `offset_ms`.
+    pub interval_ms: Option<f64>,
     /// Whether the packages ask for more than their guarantors can compute. They are not eligible.
     #[serde(rename = "overloaded")]
     pub is_overloaded: bool,
@@ -103,6 +105,13 @@ pub struct Load {
     pub resend: BTreeMap<Resend, f64>,
 }
 
+impl Load {
+    /// Returns the mean number of packages in a slot of `slot_ms`.
+    pub fn get_packages_per_slot(&self, slot_ms: f64) -> f64 {
+        self.interval_ms.map_or(self.per_slot, |interval_ms| slot_ms / interval_ms)
+    }
+}
+
 impl Default for Load {
     fn default() -> Self {
         Self {
@@ -113,6 +122,7 @@ impl Default for Load {
             refine_ms: Dist::default(),
             offset_ms: Dist::default(),
             per_slot: 1.0,
+            interval_ms: None,
             is_overloaded: false,
             import_from: vec!["self".into()],
             import_age: Dist::Constant(1.0),

@@ -58,6 +58,8 @@ fn errors_name_the_key_or_value() {
         (class("bytes = { uniform = [1, 2], colour = 1 }"), "colour"),
         (class("invalid = { colour = 0.1 }"), "colour"),
         (class("bytes = { uniform = [2, 1] }"), "min <= max"),
+        (class("interval_ms = 0"), "interval_ms is 0"),
+        ("[[expect]]\nslots = [1, 2]\ndeadline_ms = 6".into(), "require each other"),
         (class("bytes = nan"), "finite"),
         (class("import_from = ['b']"), "`b`"),
         (class("fallback_cores = 2"), "fallback_cores is 2"),

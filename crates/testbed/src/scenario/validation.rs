@@ -75,11 +75,19 @@ impl Scenario {
             (None, None) => {}
             _ => return Err("holders_slot and holders_min require each other".into()),
         }
+        require!(
+            expectation.deadline_ms.is_some() == expectation.offered_in_deadline_min.is_some(),
+            "deadline_ms and offered_in_deadline_min require each other"
+        );
         self.check_classes(&expectation.classes)
     }
 
     fn validate_load(&self, load: &Load, core_count: usize) -> Result<(), String> {
         check_range("per_slot", load.per_slot, 0.0, MAX_PER_SLOT)?;
+        if let Some(interval_ms) = load.interval_ms {
+            let min_interval_ms = self.get_written_slot_ms() / MAX_PER_SLOT;
+            check_range("interval_ms", interval_ms, min_interval_ms, 1e9)?;
+        }
         check_range("import_zipf", load.import_zipf, 0.0, 100.0)?;
         check_range("fallback_cores", load.fallback_cores as f64, 0.0, (core_count - 1) as f64)?;
         for &probability in load.invalid.values().chain(load.resend.values()) {

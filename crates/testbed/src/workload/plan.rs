@@ -44,8 +44,17 @@ pub fn plan_packages(scenario: &Scenario, rollups: &[Rollup]) -> Vec<PlannedPack
     for (rollup, spec) in rollups.iter().enumerate() {
         let mut rng = scenario.derive_rng(("packages", rollup as u32));
         let mut packages = Vec::new();
+        let phase_share: f64 = scenario.derive_rng(("phase", rollup as u32)).random();
         for slot in 0..scenario.slots.ceil() as u32 {
             let load = scenario.rollups[spec.class].get_load(slot.into());
+            if let Some(interval_ms) = load.interval_ms {
+                let interval_slots = interval_ms / scenario.get_written_slot_ms();
+                for due_slot in list_periodic_slots(slot, interval_slots, phase_share) {
+                    let package = draw_package(scenario, load, rollup, slot, &mut rng);
+                    packages.push(PlannedPackage { due_slot, ..package });
+                }
+                continue;
+            }
             for _ in 0..draw_arrival_count(load.per_slot, &mut rng) {
                 packages.push(draw_package(scenario, load, rollup, slot, &mut rng));
             }
@@ -60,6 +69,17 @@ pub fn plan_packages(scenario: &Scenario, rollups: &[Rollup]) -> Vec<PlannedPack
         }
     }
     plan
+}
+
+/// Iterates over the times within `slot` that are `phase_share` into a period of `interval_slots`.
+fn list_periodic_slots(
+    slot: u32,
+    interval_slots: f64,
+    phase_share: f64,
+) -> impl Iterator<Item = f64> {
+    let count_before = |slot: u32| (f64::from(slot) / interval_slots - phase_share).ceil() as u64;
+    (count_before(slot)..count_before(slot + 1))
+        .map(move |index| (index as f64 + phase_share) * interval_slots)
 }
 
 fn draw_package(

@@ -210,3 +210,16 @@ fn payload_carries_the_refine_time() {
     let payload = create_content(9, 100, 0).get_payload();
     assert_eq!(Content::parse_refine_time(&payload), Some(Duration::from_micros(1_500)));
 }
+
+#[test]
+fn periodic_packages_keep_their_interval_from_a_phase_per_rollup() {
+    let scenario = parse_scenario("[[rollups]]\nname = 'a'\ncount = 2\ninterval_ms = 400").unwrap();
+    let plan = plan_packages(&scenario, &scenario.list_rollups());
+    let rollups = Vec::from_iter(plan.chunk_by(|left, right| left.rollup == right.rollup));
+    assert_eq!(Vec::from_iter(rollups.iter().map(|packages| packages.len())), [2_500; 2]);
+    assert_ne!(rollups[0][0].due_slot, rollups[1][0].due_slot);
+    for pair in rollups.iter().flat_map(|packages| packages.windows(2)) {
+        assert!((pair[1].due_slot - pair[0].due_slot - 0.4).abs() < 1e-9, "{pair:?}");
+        assert_eq!(pair[1].slot, pair[1].due_slot as u32);
+    }
+}
