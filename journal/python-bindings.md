@@ -41,3 +41,17 @@ A worker loads the file that is on disk, so a process should restart after its p
 - Only Python had `wait_for_receipt`, proofs with segments, and a report from known outcomes. The Rust client has them now.
 - Only Python repeated a read that its other reads had starved. In the simulation, twelve concurrent Rust reads of 2 MB on a link of 1 Mbit/s ended in `Unavailable` with every holder up. `ReadRetries` now repeats such reads one at a time. Python also ran at most eight reads at once, and a large one alone, which was not ported, because one slow read would then delay all of a gateway's.
 - If fewer than two thirds answer a lookup by package hash, Rust accepts a sole report of R validators, and Python needed more than a third. These are equal for 6, 9, 24 and 1,023 validators. Where R is lower, as for 12, faulty validators can answer a client that reaches no honest one. Python now has Rust's rule, which keeps a package readable from any R validators.
+
+## Measurements
+
+The package had 7,271 lines of Python. It now has 1,036 with its stub, and 1,396 of Rust. The Rust client and its crates grew by 250.
+
+`python/benchmark.py` ran the clients in turn against 24 validators. Each cell is the median and the range in milliseconds.
+
+On one host with a load average above 100, in seven runs without link-time optimization:
+
+| Client | Write 1 KB | Read 1 KB | Write 12 MB | Read 12 MB |
+|---|---|---|---|---|
+| Rust | 24.8 (17.4-37.7) | 13.7 (8.2-18.2) | 292 (235-549) | 76 (66-98) |
+| Bindings | 19.1 (15.9-27.8) | 15.7 (10.1-17.9) | 204 (186-242) | 90 (79-116) |
+| Python of 0.3.0 | 42.1 (38.2-48.5) | 11.8 (8.8-15.6) | 683 (506-860) | 212 (164-286) |
