@@ -34,3 +34,31 @@ On another machine with 32 cores, one run each of 7ffcbd2 and 41d7599 failed by 
 - In the third, up to 2,200 threads then waited for the shared disk, and the CPUs had no idle time until the run ended.
 
 **Cost.** If half of a guarantor's relays take over 3 s, it admits one package at a time for up to two slots, and repairs more slowly.
+
+## The return, slot by slot
+
+These are three runs on one idle host with 32 cores, or 192 CPU-seconds per slot, at full count. Guarantors already refused packages without a quorum, and repair was still that of 0.3.0. The scenario was shortened: the faults start in slots 0.5, 2.5 and 7, and all 341 validators return in slot 10. All three missed the bounds of slots 17 to 19. `coreguard-testbed slots` gives the figures; a late validator's sample covers more than its slot.
+
+| Slot | CPU-seconds | Datagrams, millions | Dials, thousands | Flushes, thousands | Most frequent streams, thousands |
+|---|---|---|---|---|---|
+| 0, healthy | 78 to 94 | 0.2 | 0 | 17 | CE 213: 11 to 12 |
+| 5, with 340 down | 76 to 82 | 0.6 | 0 | 13 | CE 213: 9 |
+| 10 | 253 to 275 | 3.7 to 4.2 | 65 to 145 | 6 to 7 | CE 212: 30 to 32; CE 207: 18 to 28 |
+| 12 | 137 to 146 | 1.1 to 1.4 | 3 to 6 | Under 2 | No kind above 7 |
+| 13 and 14, each | 122 to 146 | 0.6 to 1.1 | 23 to 37 | Under 3 | No kind above 5 |
+| 17 to 19, each | 116 to 141 | 0.4 to 0.5 | 0 to 9 | 3 to 10 | CE 205: 4 to 36; CE 212: 6 to 15 |
+
+The saturation has two phases.
+
+1. **The transport, for five slots.** In slots 10 and 12 the executor has 88 to 91% of the validators' CPU time, and in slot 12 it has almost no streams to serve. The 190 restarted validators need 176,000 handshakes, and about 220,000 were started. The second wave follows the first by the 15 s of `HANDSHAKE_TIMEOUT`. Seals (CE 214) and repair's shard requests stay below 3,000 streams per slot or outside the six most frequent kinds, so deleting them will not end this phase.
+2. **The disk, afterwards.** The CPUs wait for I/O for 20 to 55% of the time, against 3% before, with about half as many flushes. The median package of slot 19 takes 8 to 11 s. The cause is not known: neither the bytes read nor the page cache were recorded.
+
+These leads come from the code, and none is measured.
+
+| Lead | Why it may sustain the overload | What to try |
+|---|---|---|
+| A stateless reset makes each of 833 peers dial the restarted validator. | Dials are paced by the dialer's own late timers, but the starved process is the one that is dialed. One healed partition also raises every prober's credit at once. | Leave the dial to the restarted validator, which dials the whole mesh anyway. |
+| A connection with an open stream is pinged every second. | Streams last longer under load, so each costs more datagrams. | Lengthen the interval with the stream's age. |
+| A signer that is 200 ms late makes an importer ask 342 assurers (CE 207). | It is outside the retry budget, and at the return the queueing delay has not yet risen. | Charge it to the budget. |
+
+A run of 342 validators on a busy host made 21,300 dials for 19,500 connections, and had no such second wave. It is too small to judge the first lead. A run of `cadence-relays` that got only 3 CPUs gave no receipt in 70 slots, although leads kept admitting packages and scattering their shards.
