@@ -29,6 +29,14 @@ Their schedules are real time by design, and they are unchanged.
 | `smoke_split_over_three_hosts_merges_into_one_report` | Calibration and the mesh must fit 10 s. In 66 separate starts the mesh took at most 1.3 s after the last host, so the two failures are attributed to starvation. Their logs were not kept. |
 | `slow_programs_of_an_earlier_core_do_not_block_the_next_core`, `follower_skips_false_reports_of_the_next_height_and_of_a_far_one` | A package must be certified within a signing window of 500 ms slots. They failed only at a load above 170. |
 
+### Later changes to those four
+
+| Test | Now |
+|---|---|
+| `follower_skips_false_reports_of_the_next_height_and_of_a_far_one` | Virtual time, with the same parameters and assertions. The example takes its client as an argument. |
+| `slow_programs_of_an_earlier_core_do_not_block_the_next_core` | Replaced by two tests. In virtual time a program runs inline to its end, so no worker is ever paused. `program_of_an_earlier_core_does_not_delay_the_current_one` already checks the scheduler in the simulation, and `paused_workers_do_not_block_another_program` checks real workers without a signing window. No Rust test has both together. |
+| The two of the testbed | Still real time: they test its processes, which a simulation would replace. CI runs them on an idle host. |
+
 ## The simulation
 
 Two runs of its 626 tests, with three and four threads, gave the same message digest for each of the 756 calls of `simulate`. Tests that use `#[tokio::test(start_paused = true)]` have virtual time, but Tokio's generator is not seeded in them.
