@@ -11,7 +11,7 @@ from coreguard_7ca1b54f import Client
 from coreguard_7ca1b54f.errors import CoreguardError, Reason, RefusedError
 
 from blackbox.wire import encode_int
-from support import IS_CONTROL, SetupError
+from support import IS_CONTROL, SetupError, require
 from support.packages import (
     build_publish_item,
     dial_guarantors,
@@ -48,6 +48,7 @@ async def run_scenario(cluster):
         blocks = asyncio.gather(*map(submit_block, range(first_slot, first_slot + 20)))
         await asyncio.sleep(cluster.get_delay_until(first_slot + 9) + 0.4)
         encodings = await fetch_recent_packages(cluster, reader, 0, first_slot)
+        require(len(encodings) >= 9, f"only {len(encodings)} of 10 packages were fetched")
         connections = await dial_guarantors(cluster, 0, first_slot + 10)
         await asyncio.sleep(cluster.get_delay_until(first_slot + 10))
         if not IS_CONTROL:
