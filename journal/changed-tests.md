@@ -49,7 +49,7 @@ The other scripts differ only in formatting, lints and one added check of their 
 | Restart of a batch's recipient | Kept at 200 ms. It takes 165 ms, since a ping now follows only an unanswered query. No document promises 150 ms. |
 | `overloaded`, the mocks' 8 s | Kept. The scenario sets the first, and the second only ends a wait. |
 
-Random seeds 100 to 399 gave two failures, both of checks that were already strict: see `bug-quarantine-releases-needed-predecessor.md`.
+Random seeds 100 to 399 gave two failures, both of checks that were already strict: see `bugs/quarantine-releases-needed-predecessor.md`.
 
 With seed 83, the black-box profiles `lottery`, `liars` and `liars-third` passed. `liars-batches` certified all its works in both of two runs. In the second, on a saturated host, 1 of 57 requests after a late TLS message got no reply in 8 s, which fails the profile. Its cause is unknown.
 
@@ -73,7 +73,7 @@ In the one failure, the validators never all connected. The test took ephemeral 
 
 ## Floods
 
-The existing test sent most kinds a malformed request from eight keys, and counted only tasks. `overload/floods/memory.rs` floods each of the 40 public kinds from 32 keys with its longest request and with a valid one, and measures the heap. A new public kind fails it until it has a request there. It found `bug-request-buffers-exceed-their-charge.md`.
+The existing test sent most kinds a malformed request from eight keys, and counted only tasks. `overload/floods/memory.rs` floods each of the 40 public kinds from 32 keys with its longest request and with a valid one, and measures the heap. A new public kind fails it until it has a request there. It found `bugs/request-buffers-exceed-their-charge.md`.
 
 Repair and a builder take under 1 s in every flood. A reader of segment shards waited about 7 s, in the same queue as the flood. That queue's timeout is 10 s, so more keys can probably make one validator refuse it. The memory of decoded requests with thousands of parts was not measured.
 
@@ -105,13 +105,13 @@ Four testers, who wrote none of the changes, read those after 95cd0dd. Changes t
 
 | Test | Change | Verdict |
 |---|---|---|
-| `expired_dependency_is_verified_only_by_the_roots_of_two_thirds` | It lost its empty reply. | Weaker, and it hid `parents/refill_validates_false_mapping`. It is restored. |
+| `expired_dependency_is_verified_only_by_the_roots_of_two_thirds` | It lost its empty reply. | Weaker, and it hid `imports/test_refill_validates_false_mapping.py`. It is restored. |
 | A burst in `report_budget.rs` | It expected three packages. | Weaker. A recent anchor needs four again, and the case of old anchors is an expected failure. |
-| Black-box `years` | Its old form is the expected failure `procedures/lost_schedule_needs_operator`. | Weaker, since that form stops before its wipes. |
-| `confirmed_record_is_kept_against_keys_that_leak_later` | It retires the authority key first. | Weaker. The current authority and two thirds of the validators can now change a record, which `schedule/confirmed_record_never_replaced` requires. |
-| `builders/live_order_counts_later_exporter` | It accepts one more order. | That order is valid, and the script still fails on the old code. |
+| Black-box `years` | Its old form is the expected failure `schedule/test_lost_schedule_needs_operator.py`. | Weaker, since that form stops before its wipes. |
+| `confirmed_record_is_kept_against_keys_that_leak_later` | It retires the authority key first. | Weaker. The current authority and two thirds of the validators can now change a record, which `schedule/test_confirmed_record_never_replaced.py` requires. |
+| `follow/test_live_order_counts_later_exporter.py` | It accepts one more order. | That order is valid, and the script still fails on the old code. |
 | `expired_parents_are_verified_after_refills_of_over_a_third` | It became an expected failure. | Weaker. A verdict from fewer holders could validate a false mapping. |
-| `upgrade_of_all_validators_at_once_does_not_delay_deletion` | It writes the floor as 0.2.0 does. | As strict for an upgrade. Its old case is the expected failure `verdicts/lost_running_times_delay_deletion`. |
+| `upgrade_of_all_validators_at_once_does_not_delay_deletion` | It writes the floor as 0.2.0 does. | As strict for an upgrade. Its old case is the expected failure `expiry/test_lost_running_times_delay_deletion.py`. |
 | Black-box `faults.py` | It restores `identity` if no section has a copy. | Weaker, since the refusal to start is not asserted. |
 
 ## The repair of expired roots, and `outcomes.rs`

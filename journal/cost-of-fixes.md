@@ -33,7 +33,7 @@ Again every invariant held, and every package was inside its slot. The median p9
 
 ## After an outage
 
-`outage.toml` ran in the same way, against 247f241 with the paced listings of 4c5b269. It shows the cost of [shedding load for slow relays](bug-overload-outlasts-outage.md), together with all earlier fixes. The restart is in slot 26.
+`outage.toml` ran in the same way, against 247f241 with the paced listings of 4c5b269. It shows the cost of [shedding load for slow relays](bugs/overload-outlasts-outage.md), together with all earlier fixes. The restart is in slot 26.
 
 | Figure | 5c6e8ca | With the fixes |
 |---|---|---|

@@ -2,7 +2,7 @@
 
 **Promise.** Data expires when retention ends, never before.
 
-**Trigger.** As in `revisions/lost_running_times_outvote_jump`, but all six validators lose `state/running-time`. They keep `state/time-floor`.
+**Trigger.** As in `clocks/test_lost_running_times_outvote_jump.py`, but all six validators lose `state/running-time`. They keep `state/time-floor`.
 
 **Seen.** No validator serves its shard about a minute into a retention period of 240 s, in two of two runs. If they keep the file, all do.
 

@@ -6,4 +6,4 @@
 
 **Got:** Rust and Python both reversed 8, 11 and 10 of 16 chains in three runs, and none if the last package exports B.
 
-**Cause:** `History::rank_exporter` (crates/client/src/follow/order.rs) and Python's `_rank_exporter` give equal ranks to all unselected exporters of the slot that have imports. Their packages, which name the imported roots, are not fetched. journal/bug-descendant-counts-as-earlier-exporter.md mentions this limit.
+**Cause:** `History::rank_exporter` (crates/client/src/follow/order.rs) and Python's `_rank_exporter` give equal ranks to all unselected exporters of the slot that have imports. Their packages, which name the imported roots, are not fetched. journal/bugs/descendant-counts-as-earlier-exporter.md mentions this limit.

@@ -2,7 +2,7 @@
 
 **Kind:** a lasting and silent loss of one validator, which stays ready. **Promise:** "A validator replaces a schedule record that two thirds of the validators contradict" (CHANGELOG.md). docs/protocol.md limits that to unconfirmed records.
 
-**Trigger:** that of `procedures/split_schedule_never_repaired`, with 10 slots between the first signature and the restore of five validators. That script stops them at once.
+**Trigger:** that of `schedule/test_split_schedule_never_repaired.py`, with 10 slots between the first signature and the restore of five validators. That script stops them at once.
 
 **Expected:** validator 0 takes its peers' record.
 

@@ -1,6 +1,6 @@
 # A follower of one core takes a package's child for its exporter
 
-- **Kind:** a wrong order, without any fault or race. The fix of `builders/live_order_counts_later_exporter` is incomplete.
+- **Kind:** a wrong order, without any fault or race. The fix of `follow/test_live_order_counts_later_exporter.py` is incomplete.
 - **Promise:** within a slot, a builder's package follows those that it imports from (docs/builder-guide.md).
 - **Trigger:** four packages of one slot export Z on core 1, A and Z on core 0, and A on core 1. Each imports from the previous one, the last by package hash. A follower selects only core 0.
 

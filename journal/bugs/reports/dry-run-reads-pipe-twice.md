@@ -1,6 +1,6 @@
 # The dry run refuses a desired state from a pipe
 
-**Promise.** `--dry-run` prints what a desired state would change. `--once` accepts the same pipe since the fix of `handover/piped_desired_state_fails`. The bug is minor.
+**Promise.** `--dry-run` prints what a desired state would change. `--once` accepts the same pipe since the fix of `authority/test_piped_desired_state_fails.py`. The bug is minor.
 
 **Trigger.** `network authority --dry-run --desired-state <(cat edited.toml)`, or `/dev/stdin`.
 

@@ -2,7 +2,7 @@
 
 **Kind:** wrong final answer. **Promise:** "A package that is reported as expired never gets a receipt", if at most a third lie "or have not caught up after losing their data" (docs/guarantees.md).
 
-**Trigger:** The split of `known/undecided_without_liar`: two of three holders run without their volumes, and get them back. The builder is told `Expired` meanwhile. Later, when all six are ready and `incomplete_validators` is empty, one other validator restarts on an empty disk. Nobody lies, and no clock is wrong.
+**Trigger:** The split of `outcomes/test_undecided_without_liar.py`: two of three holders run without their volumes, and get them back. The builder is told `Expired` meanwhile. Later, when all six are ready and `incomplete_validators` is empty, one other validator restarts on an empty disk. Nobody lies, and no clock is wrong.
 
 **Got:** `list` gives `is_certified: true`, and `receipt` writes a valid receipt, in 3 of 3 runs, and in one run of 5c6e8ca. If that validator keeps its disk, `receipt` fails (2 of 2). A builder that has submitted the work again now has it twice.
 

@@ -1,6 +1,6 @@
 # A short failure of A queries moves the schedule to IPv6 permanently, and the network stops
 
-**Kind:** outage after an ordinary fault. The fix of `field/dns_name_isolates_ipv6_validator` makes it permanent. **Promise:** a scheduled validator whose name does not resolve keeps its address (docs/cli.md, "network"), and the schedule continues after wrong addresses (docs/guarantees.md).
+**Kind:** outage after an ordinary fault. The fix of `addresses/test_dns_name_isolates_ipv6_validator.py` makes it permanent. **Promise:** a scheduled validator whose name does not resolve keeps its address (docs/cli.md, "network"), and the schedule continues after wrong addresses (docs/guarantees.md).
 
 **Trigger:** validators listen on IPv4, which is the default after `network create`. The desired state has their DNS names, which also have AAAA records. For 15 s, the authority's name server answers A queries with SERVFAIL.
 

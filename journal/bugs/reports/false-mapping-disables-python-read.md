@@ -1,6 +1,6 @@
 # A false mapping still disables Python's reads by a package hash
 
-- **Kind:** a read fails for as long as both reports are retained. The fix of `known/second_report_disables_hash` is incomplete.
+- **Kind:** a read fails for as long as both reports are retained. The fix of `reads/test_second_report_disables_hash.py` is incomplete.
 - **Promise:** reads by a package hash that has several reports use the one that refine reproduces (CHANGELOG.md). The README excepts only chains of over 8 imports and PVM programs.
 - **Trigger:** a `publish` package imports one parent by hash. Two of nine validators certify its correct report, and a second one that maps the parent to a root which nobody exported.
 

@@ -1,6 +1,6 @@
 # `follow --cursor | consumer` repeats a full pipe of packages after SIGTERM during a backlog
 
-- **Kind:** wrong answer, in plain use. `recorded/follow_repeats_after_sigterm` was fixed only for a backlog that fits into the pipe.
+- **Kind:** wrong answer, in plain use. `follow/test_follow_repeats_after_sigterm.py` was fixed only for a backlog that fits into the pipe.
 - **Promise:** `follow` prints each package once. "After SIGINT or SIGTERM, `follow` waits until the pipe is read or closed", and fails only "if the reader pauses for 5 s" (docs/cli.md).
 - **Trigger:** `follow` has a backlog of 130 packages, and its consumer takes a line every 0.2 s. It gets SIGTERM, and is started again.
 

@@ -1,6 +1,6 @@
 # Followers misorder a slot if both roots of a cycle have an expired exporter
 
-- **Kind:** a wrong order, without any fault. The fix of `followers/follow_order_after_exporter_expired` is incomplete.
+- **Kind:** a wrong order, without any fault. The fix of `follow/test_follow_order_after_exporter_expired.py` is incomplete.
 - **Promise:** within a slot, a builder's package follows those that it imports from (docs/builder-guide.md).
 - **Trigger:** a builder exports state B, and later state A. After B has expired, one package imports A by root and exports B. Another of the same slot imports that B and exports A. A follower reads the slot after the first exporter of A has been deleted.
 

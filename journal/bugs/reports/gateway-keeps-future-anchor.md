@@ -1,6 +1,6 @@
 # A gateway fails an input for as long as its clock was once ahead
 
-- **Kind:** a rollup stops, with a false outage. The fix of `interfaces/gateway_retry_after_timeout_signs_second_package` introduced it.
+- **Kind:** a rollup stops, with a false outage. The fix of `gateway/test_gateway_retry_after_timeout_signs_second_package.py` introduced it.
 - **Promise:** 503 means that "the network is down or too slow", and a retry repeats a package only during its signing window (docs/gateway.md).
 - **Trigger:** one put times out while the gateway's clock is an hour ahead. The clock is corrected, and the batcher retries that input.
 

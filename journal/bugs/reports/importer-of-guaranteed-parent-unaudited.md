@@ -1,7 +1,7 @@
 # `follow --audit` gives no verdict on an importer whose parent is still being scattered
 
 - **Kind:** a valid package stays unaudited, since the cursor passes it.
-- **Promise:** `follow --audit` audits each package, and an import may name "the hash of a package that is already guaranteed" (docs/cli.md, docs/builder-guide.md). It has the effect of `parents/short_outage_skips_audit`, without an outage.
+- **Promise:** `follow --audit` audits each package, and an import may name "the hash of a package that is already guaranteed" (docs/cli.md, docs/builder-guide.md). It has the effect of `imports/test_short_outage_skips_audit.py`, without an outage.
 - **Trigger:** twelve validators have uplinks of 25 Mbit/s. A builder sends 12 MB, and a small importer once that is guaranteed. The parent is certified about 10 s after the importer.
 
 **Expected:** `is_valid` true, which `audit` gives afterwards.

@@ -1,6 +1,6 @@
 # A live follower takes a later package for an earlier exporter
 
-- **Kind:** a wrong order, without any fault. The fix of `disputes/follow_order_with_two_expired_states` is incomplete.
+- **Kind:** a wrong order, without any fault. The fix of `follow/test_follow_order_with_two_expired_states.py` is incomplete.
 - **Promise:** within a slot, a builder's package follows those that it imports from (docs/builder-guide.md).
 - **Trigger:** an earlier slot has exported state Z. Three packages of one slot each import the previous state by root, and export A, Z and A. Each is submitted after the previous receipt. A follower lists the first two in one poll, and the third is stored before the follower has ordered them.
 

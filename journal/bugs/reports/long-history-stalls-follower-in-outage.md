@@ -1,6 +1,6 @@
 # With a third down, `follow` stops after about 4,096 packages of closed slots
 
-- **Kind:** a follower stalls until a quorum returns. It skips nothing. `journal/bug-follow-stops-with-third-down.md` names this limit, but the documents and the known issues do not.
+- **Kind:** a follower stalls until a quorum returns. It skips nothing. `journal/bugs/follow-stops-with-third-down.md` names this limit, but the documents and the known issues do not.
 - **Promise:** while a third of the validators are down, a package "waits unless its slot had closed before" (docs/builder-guide.md, docs/guarantees.md).
 - **Trigger:** two cores have 5,400 certified packages in closed slots. Two of six validators stop, and a new follower starts.
 

@@ -5,4 +5,4 @@
 
 **Got:** it refuses the authority's offers, and stays incomplete until it gets `--records` or a bootstrap peer.
 
-**Cause:** it cannot tell those offers from a retired authority key's. See `journal/bug-lost-schedule-cannot-be-restored.md`.
+**Cause:** it cannot tell those offers from a retired authority key's. See `journal/bugs/lost-schedule-cannot-be-restored.md`.

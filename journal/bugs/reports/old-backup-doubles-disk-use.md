@@ -12,4 +12,4 @@
 
 **Cause:** `state/running-time` is restored with the backup, so the backup's age counts as downtime, and `get_deletable_anchor_end` lags by that age (crates/node/src/chain/mod.rs:101). The refill follows the network's time. Peers whose own running time has passed the same slots are not asked. docs/storage.md states this cost for downtime only, and the sizing formula omits it. A backup that is older than 3.5 days exceeds the formula's eighth.
 
-**Elsewhere:** a long outage or pause of one validator has the same effect. In a random sequence of restores, one validator reached four times the disk use of its peers, together with `custody/refill_doubles_disk_use`.
+**Elsewhere:** a long outage or pause of one validator has the same effect. In a random sequence of restores, one validator reached four times the disk use of its peers, together with `repair/test_refill_doubles_disk_use.py`.

@@ -1,6 +1,6 @@
 # A newer index run hides the intact shards of an old disk that is copied back
 
-**Kind:** stored data is unreadable. A variant of `procedures/restore_over_newer_index` and `field/restored_sections_deleted`. **Promise:** the index "can always be rebuilt from the sections", and damage loses only the affected entries (docs/storage.md).
+**Kind:** stored data is unreadable. A variant of `storage/test_restore_over_newer_index.py` and `storage/test_restored_sections_deleted.py`. **Promise:** the index "can always be rebuilt from the sections", and damage loses only the affected entries (docs/storage.md).
 
 **Trigger:** a validator runs on a backup until it has written one index run. Its old disk then returns, and is copied over the data directory, as `cp -a`, `tar x` or `rsync` without `--delete` do. Moving only the sections back has the same effect on the run. The script takes about 150 s.
 

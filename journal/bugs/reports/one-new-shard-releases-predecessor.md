@@ -1,6 +1,6 @@
 # One new shard lets a predecessor without its volume be released
 
-- **Kind:** a release while the successor lacks certified shards. It takes one faulty validator. The [journal](../../../journal/bug-predecessor-without-volume-released.md) names this limit of 4d36881.
+- **Kind:** a release while the successor lacks certified shards. It takes one faulty validator. The [journal](../predecessor-without-volume-released.md) names this limit of 4d36881.
 - **Promise:** a validator is in `replaced_may_stop` only after its handover ([operator guide](../../../docs/operator-guide.md#replace-a-validator)).
 - **Trigger:** a validator restarts without its volume shortly before its replacement, and assures one small package. It and its successor have `repair_mbit = 1`, so that repair outlasts the tenure.
 

@@ -1,6 +1,6 @@
 # Python's follower returns a report with a provably false mapping
 
-- **Kind:** a wrong answer. The fix of `disputes/false_mapping_disables_python_read` left out the follower, which that report names.
+- **Kind:** a wrong answer. The fix of `imports/test_false_mapping_disables_python_read.py` left out the follower, which that report names.
 - **Promise:** a follower audits the reports of a disputed package and returns no false one (docs/builder-guide.md, docs/protocol.md, CHANGELOG.md).
 - **Trigger:** a `publish` package imports one undisputed parent by hash. Two of nine validators certify its correct report, and a second one that maps the parent to a root which nobody exported.
 

@@ -1,6 +1,6 @@
 # A read that overlaps a relocation is refused as expired
 
-**Kind:** wrong answer, caused by the fix of `custody/refill_doubles_disk_use`. **Promise:** data is readable during its retention (docs/guarantees.md).
+**Kind:** wrong answer, caused by the fix of `repair/test_refill_doubles_disk_use.py`. **Promise:** data is readable during its retention (docs/guarantees.md).
 
 **Trigger:** a validator has refilled its disk, and relocates a section while a client reads one of its shards.
 

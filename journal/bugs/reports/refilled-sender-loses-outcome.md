@@ -1,6 +1,6 @@
 # A sender that restarts on an empty disk during a cut shows no outcome
 
-**Promise:** The sender of an on-time ticket that reaches nobody is told that it failed (TICKET-1, TICKET-5). It is the bug of `tickets/lost_disk_hides_failed_ticket`, with an earlier restart.
+**Promise:** The sender of an on-time ticket that reaches nobody is told that it failed (TICKET-1, TICKET-5). It is the bug of `tickets/test_lost_disk_hides_failed_ticket.py`, with an earlier restart.
 
 **Trigger:** A sender that is cut off submits its tickets, and restarts on an empty disk before the on-time limit. The cut ends after the window.
 

@@ -2,7 +2,7 @@
 
 **Promise.** "Different records" in `docs/operator-guide.md` repairs an even split, and reads continue with a third of the validators down (`docs/guarantees.md`).
 
-**Trigger.** As in `restore/repaired_split_stops_listing`, but one validator of the kept side stops before the repair.
+**Trigger.** As in `listing/test_repaired_split_stops_listing.py`, but one validator of the kept side stops before the repair.
 
 **Seen.** In two of two runs, new packages got receipts, but `list` failed on both cores and `follow` did not return them. `list` recovered once the sixth validator started. Without submissions during the split, the same outage passes.
 

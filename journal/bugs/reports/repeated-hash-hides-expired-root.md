@@ -1,6 +1,6 @@
 # A report that repeats a parent's hash fails the checks of its importer, once the parent has expired
 
-**Kind:** broken promise. The fix of `known/resume_after_parent_expired` does not hold. **Promise:** if two guarantors sign reports that repeat a certified package's hash, reads, imports and audits give the same result (docs/guarantees.md, "What is trusted"). A resubmission returns the receipt throughout retention (docs/builder-guide.md).
+**Kind:** broken promise. The fix of `imports/test_resume_after_parent_expired.py` does not hold. **Promise:** if two guarantors sign reports that repeat a certified package's hash, reads, imports and audits give the same result (docs/guarantees.md, "What is trusted"). A resubmission returns the receipt throughout retention (docs/builder-guide.md).
 
 **Trigger:** two guarantors of core 0 distribute a report with the hash of a certified package of core 1, and another segments root. An honest package imports from that hash. The parent and the forged report then expire, while the importer is retained.
 

@@ -1,6 +1,6 @@
 # `lost+found` in `sections` prevents a validator's first start
 
-**Kind:** a validator does not start. A variant of `storage/index_subdirectory_blocks_start`. **Promise:** a validator starts on an empty data directory (docs/operator-guide.md, "A lost disk").
+**Kind:** a validator does not start. A variant of `storage/test_index_subdirectory_blocks_start.py`. **Promise:** a validator starts on an empty data directory (docs/operator-guide.md, "A lost disk").
 
 **Trigger:** `sections`, which holds nearly all data, is the mount point of a new ext4 file system, and `identity` does not exist yet.
 

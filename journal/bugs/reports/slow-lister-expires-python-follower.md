@@ -1,6 +1,6 @@
 # One lying validator ends new Python followers with `ExpiredCursorError`
 
-- **Kind:** a follower ends without returning a retained package, and a new cursor fails again. The fixes of `byzantine/slow_lookup_stops_python_follower` and `byzantine/endless_pages_stop_python_listing` do not hold in combination.
+- **Kind:** a follower ends without returning a retained package, and a new cursor fails again. The fixes of `follow/test_slow_lookup_stops_python_follower.py` and `listing/test_endless_pages_stop_python_listing.py` do not hold in combination.
 - **Promise:** one lying validator can no longer stop a follower with invented pages or a slow reply (CHANGELOG.md).
 - **Trigger:** the network has 1 s slots, and is older than its retention. One of six validators lists 4,095 invented positions in the first slot of each CE 208 request, and sends its CE 205 replies at 5,000 bytes per second.
 

@@ -1,6 +1,6 @@
 # One slow validator makes Python's follower return importers first
 
-- **Kind:** a wrong order. `recorded/python_live_order_across_cores` suspected it, and its fix does not cover it.
+- **Kind:** a wrong order. `follow/test_python_live_order_across_cores.py` suspected it, and its fix does not cover it.
 - **Promise:** within a slot, a builder's package follows those that it imports from (docs/builder-guide.md).
 - **Trigger:** one of six validators has a downlink of 20 Mbit/s. A builder gets the receipt of a 4 MB package, and then sends a small one with the same anchor that imports it by hash.
 

@@ -1,6 +1,6 @@
 # Honest slow readers evict each other until a third of them fail
 
-- **Kind:** regression from the fix of `transport/slow_readers_block_reads`. Some readers get a false "unavailable".
+- **Kind:** regression from the fix of `transport/test_slow_readers_block_reads.py`. Some readers get a false "unavailable".
 - **Promise:** BRIEF-2, and SEC-3: a reader needs only 128 KiB in 30 s. These take 30 times that.
 - **Trigger:** 80 `fetch bundle` processes read a 12.6 MB bundle from six healthy validators over a shared 80 Mbit/s.
 

@@ -1,6 +1,6 @@
 # A refilled, full disk stays full if its shards are small
 
-**Kind:** late expiry. **Promise:** STORE-8, and a full disk empties as its data expires. The journal of `relocation/full_disk_blocks_relocation` names this limit, but the README's known issues do not.
+**Kind:** late expiry. **Promise:** STORE-8, and a full disk empties as its data expires. The journal of `expiry/test_full_disk_blocks_relocation.py` names this limit, but the README's known issues do not.
 
 **Trigger:** a validator refills an empty disk under load, and the disk then becomes full. Packages have 3,000 bytes. At 1,023 validators, by calculation, a publication below about 700 kB has a shard below 4 KiB.
 

@@ -6,4 +6,4 @@
 
 **Seen.** All six are ready and `submit` gets a receipt, but `status` gives `has_quorum` false and four `unreachable_validators`, in two of two runs. `network peers` prints only the two original validators. Without the offset, the script passes.
 
-**Cause.** `Client::poll_network_status` in `crates/client/src/status.rs` asks the roster of the local clock's epoch, and calls `sync_clock` only if more than a third of that roster answer with a later time. So it never reaches `find_claimed_roster`, which is the fix of `clients/slow_clock_asks_replaced_validators`.
+**Cause.** `Client::poll_network_status` in `crates/client/src/status.rs` asks the roster of the local clock's epoch, and calls `sync_clock` only if more than a third of that roster answer with a later time. So it never reaches `find_claimed_roster`, which is the fix of `clocks/test_slow_clock_asks_replaced_validators.py`.

@@ -1,6 +1,6 @@
 # A validator on a backup without a checkpoint is called whole although its sweep restored nothing
 
-**Kind:** wrong answer, then data loss. A variant of `operator/live_backup_excludes_packages`. **Promise:** a restored validator "is whole again when `status` no longer lists it in `incomplete_validators`", and a third may be restored at a time (docs/operator-guide.md).
+**Kind:** wrong answer, then data loss. A variant of `repair/test_live_backup_excludes_packages.py`. **Promise:** a restored validator "is whole again when `status` no longer lists it in `incomplete_validators`", and a third may be restored at a time (docs/operator-guide.md).
 
 **Trigger:** two of six validators start on live backups that have no `state/checkpoint`, as every backup of 0.2.0, while one other validator is down. The first start after an upgrade takes the same path.
 

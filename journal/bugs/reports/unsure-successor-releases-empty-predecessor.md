@@ -1,6 +1,6 @@
 # A predecessor without its volume is released while its successor is unsure of a certified report
 
-- **Kind:** a release while certified data depends on the predecessor. It takes three faulty assurers of six, counting the predecessor. The [earlier fix](../../../journal/bug-predecessor-without-volume-released.md) does not cover it.
+- **Kind:** a release while certified data depends on the predecessor. It takes three faulty assurers of six, counting the predecessor. The [earlier fix](../predecessor-without-volume-released.md) does not cover it.
 - **Promise:** stopping a validator in `replaced_may_stop` loses nothing (OPS-4).
 - **Trigger:** five validators certify a package. One is replaced, and restarts without its volume. When its successor starts, a second holder is down, and a third serves no valid seal.
 

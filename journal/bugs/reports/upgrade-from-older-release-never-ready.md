@@ -1,6 +1,6 @@
 # The documented rolling upgrade from 6912f48 or 0.1.0 stops at its first batch
 
-**Kind:** a procedure that never ends, caused by the fix of `durability/upgrade_leaves_no_synced_quorum`. **Promise:** the rolling upgrade continues once `/ready` returns 200 (docs/operator-guide.md, step 4), also from 6912f48 and 0.1.0 (CHANGELOG.md). No step says to install 5c6e8ca first.
+**Kind:** a procedure that never ends, caused by the fix of `upgrade/test_upgrade_leaves_no_synced_quorum.py`. **Promise:** the rolling upgrade continues once `/ready` returns 200 (docs/operator-guide.md, step 4), also from 6912f48 and 0.1.0 (CHANGELOG.md). No step says to install 5c6e8ca first.
 
 **Trigger:** upgrade one validator of a healthy network that has run 6912f48 or e1ce96c for about 50 slots.
 

@@ -1,6 +1,6 @@
 # The documented rolling upgrade from 0.2.0 leaves no synced quorum, and gateways are not ready
 
-**Kind:** outage, caused by the fix of `operator/live_backup_excludes_packages`. **Promise:** each batch of a rolling upgrade restarts without breaking the quorum (docs/operator-guide.md, "Rolling upgrade").
+**Kind:** outage, caused by the fix of `repair/test_live_backup_excludes_packages.py`. **Promise:** each batch of a rolling upgrade restarts without breaking the quorum (docs/operator-guide.md, "Rolling upgrade").
 
 **Trigger:** the guide's steps on a network with 403,000 slots of history. They wait for `/ready`, `unreachable_validators` and `syncing_validators`, but not for `incomplete_validators`.
 

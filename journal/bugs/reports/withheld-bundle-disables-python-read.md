@@ -1,6 +1,6 @@
 # An uncertified report without a readable bundle disables Python's reads by a package hash
 
-- **Kind:** a read fails while two validators lie. The fix of `known/second_report_disables_hash` is incomplete.
+- **Kind:** a read fails while two validators lie. The fix of `reads/test_second_report_disables_hash.py` is incomplete.
 - **Promise:** reads by a package hash that has several reports use the one that refine reproduces (CHANGELOG.md).
 - **Trigger:** two of nine validators certify the correct report of a `publish` package. They give the shards of a second report to R - 1 honest validators, list it over CE 225, and refuse their own shards.
 

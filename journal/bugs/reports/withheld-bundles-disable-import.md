@@ -1,6 +1,6 @@
 # Uncertified reports without readable bundles disable imports by a package hash
 
-- **Kind:** an importer expires without a receipt while two validators lie. The fix of `known/second_report_disables_hash` is incomplete.
+- **Kind:** an importer expires without a receipt while two validators lie. The fix of `reads/test_second_report_disables_hash.py` is incomplete.
 - **Promise:** imports by a package hash that has several reports use the one that refine reproduces (CHANGELOG.md).
 - **Trigger:** slots last 1 s. Two of nine validators certify the correct report of a package with one parent. They sign 24 reports with distinct false mappings, give their shards to R - 1 honest validators, list them over CE 225, and do not answer CE 138.
 

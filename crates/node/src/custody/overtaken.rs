@@ -3,7 +3,7 @@
 //!
 //! `admission` *skips* the slots that expire before it has closed them, as on an empty disk. Nobody
 //! states an exclusion of an expired slot or assures its reports, so this takes no part in a vote. See
-//! `journal/bug-overtaken-data-not-copied.md`.
+//! `journal/bugs/overtaken-data-not-copied.md`.
 
 use std::{
     collections::{BTreeMap, BTreeSet},

@@ -2,7 +2,7 @@
 //!
 //! Audits need only the roots on which a retained package depends. Each is adopted by the rule that
 //! a reader applies, so a copy confirms no root that the original holders did not.
-//! See `journal/bug-outage-after-refills-stalls-audit.md`.
+//! See `journal/bugs/outage-after-refills-stalls-audit.md`.
 
 use std::{collections::BTreeSet, mem, ops::Range, sync::Arc};
 

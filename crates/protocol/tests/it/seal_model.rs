@@ -699,7 +699,7 @@ const SHARD_HOLDER: Validator = Validator { statement: Held, has_shard: true, ..
 const EXCLUDER: Validator = Validator { statement: Excluded, ..NEW_VALIDATOR };
 
 /// Returns a state in which an expired report is certified, after two of its five excluders have got
-/// back old disks with its shards. See `journal/bug-expired-package-gets-receipt.md`.
+/// back old disks with its shards. See `journal/bugs/expired-package-gets-receipt.md`.
 fn find_certificate_after_disks_return(model: Model) -> Option<State> {
     let initial_state = State {
         validators: [[SHARD_HOLDER; 3], [EXCLUDER; 3]].concat(),

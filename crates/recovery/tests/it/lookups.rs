@@ -106,7 +106,7 @@ async fn a_parent_that_only_its_slow_guarantors_hold_is_found_for_an_import() {
     check_import_from_slow_guarantors(63).await;
 }
 
-/// An open bug: see `journal/bug-guaranteed-parent-called-unknown.md`.
+/// An open bug: see `journal/bugs/guaranteed-parent-called-unknown.md`.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "unknown among 102")]
 async fn a_parent_that_only_its_slow_guarantors_hold_is_found_in_a_large_network() {

@@ -58,7 +58,7 @@ fn build_config() -> ClusterConfig {
     config
 }
 
-/// An open bug: see `journal/bug-expired-package-stays-readable.md`.
+/// An open bug: see `journal/bugs/expired-package-stays-readable.md`.
 #[test]
 #[should_panic(expected = "the expired package is readable")]
 fn expired_package_is_refused_after_downtime_of_all_validators() {
@@ -360,7 +360,7 @@ fn package_is_listed_after_a_jump_while_a_third_is_down() {
     }
 }
 
-/// An open bug: see `journal/bug-jump-in-outage-stops-listing.md`.
+/// An open bug: see `journal/bugs/jump-in-outage-stops-listing.md`.
 #[test]
 #[should_panic(expected = "the listing fails")]
 fn package_is_listed_after_a_jump_and_a_restart_while_a_third_is_down() {
@@ -440,7 +440,7 @@ async fn collect_hashes(cluster: &Cluster, follower: &mut Follower) -> Vec<WorkP
     hashes
 }
 
-/// An open bug: see `journal/bug-follower-skips-overtaken-data.md`.
+/// An open bug: see `journal/bugs/follower-skips-overtaken-data.md`.
 #[test]
 #[should_panic(expected = "the overtaken package is not followed")]
 fn overtaken_package_is_followed() {
@@ -488,7 +488,7 @@ fn cursor_before_deleted_packages_expires_although_two_thirds_have_lost_their_ru
     });
 }
 
-/// An open bug: see `journal/bug-overtaken-package-has-no-receipt.md`.
+/// An open bug: see `journal/bugs/overtaken-package-has-no-receipt.md`.
 #[test]
 #[should_panic(expected = "the overtaken package has no receipt")]
 fn receipt_of_an_overtaken_package_is_collected() {

@@ -92,7 +92,7 @@ fn false_records_that_appoint_other_validators_are_dropped() {
     check_repair_of_false_roster(build_config(6));
 }
 
-/// An open bug: see `journal/bug-lying-validator-serves-retired-keys-record.md`.
+/// An open bug: see `journal/bugs/lying-validator-serves-retired-keys-record.md`.
 #[test]
 #[should_panic(expected = "follows the retired key")]
 fn false_roster_is_dropped_after_the_last_true_record_has_expired() {
@@ -242,7 +242,7 @@ fn confirmed_record_yields_to_the_current_authority_and_validators() {
 }
 
 /// An open bug, and the cost of the previous test's repair: see
-/// `journal/bug-confirmed-record-never-replaced.md`.
+/// `journal/bugs/confirmed-record-never-replaced.md`.
 #[test]
 #[should_panic(expected = "a confirmed record has changed")]
 fn confirmed_record_never_changes() {
@@ -284,7 +284,7 @@ fn receipt_has_no_record_that_one_validator_has_sent_in_an_outage() {
     });
 }
 
-/// An open bug: see `journal/bug-receipt-embeds-minority-record.md`.
+/// An open bug: see `journal/bugs/receipt-embeds-minority-record.md`.
 #[test]
 #[should_panic(expected = "the client keeps the second record")]
 fn client_drops_a_record_that_one_validator_has_sent_in_an_outage() {
@@ -322,7 +322,7 @@ fn lookup_does_not_take_a_record_that_only_one_validator_has() {
     });
 }
 
-/// An open bug: see `journal/bug-receipt-embeds-minority-record.md`.
+/// An open bug: see `journal/bugs/receipt-embeds-minority-record.md`.
 #[test]
 #[should_panic(expected = "a third has confirmed a record")]
 fn three_validators_do_not_confirm_a_second_record() {
@@ -339,7 +339,7 @@ fn three_validators_do_not_confirm_a_second_record() {
     });
 }
 
-/// An open bug: see `journal/bug-lying-validator-serves-retired-keys-record.md`.
+/// An open bug: see `journal/bugs/lying-validator-serves-retired-keys-record.md`.
 #[test]
 #[should_panic(expected = "the validators stay split")]
 fn even_split_is_repaired() {
@@ -534,7 +534,7 @@ fn check_reads_after_repair(validator_count: u16, dropped_count: HostIndex) {
     });
 }
 
-/// An open bug: see `journal/bug-repaired-split-stops-listing.md`.
+/// An open bug: see `journal/bugs/repaired-split-stops-listing.md`.
 #[test]
 #[should_panic(expected = "the listing fails after the repair")]
 fn reports_of_a_manually_dropped_record_fail_no_read() {
@@ -593,7 +593,7 @@ fn certified_report_of_a_dropped_record_is_not_denied_with_a_third_lying() {
     });
 }
 
-/// An open bug: see `journal/bug-repaired-split-stops-listing.md`.
+/// An open bug: see `journal/bugs/repaired-split-stops-listing.md`.
 #[test]
 #[should_panic(expected = "the listing fails after the repair")]
 fn certified_reports_of_a_dropped_record_fail_no_read() {

@@ -474,7 +474,7 @@ fn successor_counts_for_a_listing_once_it_has_closed_its_predecessors_slots() {
     check_listing_after_takeover(40);
 }
 
-/// An open bug: see `journal/bug-successor-denies-unclosed-slots.md`.
+/// An open bug: see `journal/bugs/successor-denies-unclosed-slots.md`.
 #[test]
 #[should_panic(expected = "the successor counts as down")]
 fn successor_counts_for_a_listing_just_after_its_takeover() {

@@ -1,13 +1,0 @@
-# A gateway kept a record that every validator had dropped
-
-An independent tester of the schedule's fixes found it with `schedule/gateway_keeps_replaced_record`. A gateway that started while only a validator with a second record ran failed a third of its puts for good.
-
-**Cause.** That of `bug-authority-keeps-replaced-record.md`.
-
-**Fix.** The gateway also exits when `Client::wait_for_contradiction` returns.
-
-**Test.** The simulation's `authority_exits_once_two_thirds_contradict_a_fetched_record` covers the comparison. Only the script covers the gateway's exit.
-
-**Cost.** Each record costs one request to a third of the validators. A repair costs one restart.
-
-**What remains.** Records of old epochs that are fetched after newer ones have been confirmed are not compared. Other long-running clients do not compare records; see `bug-receipt-embeds-minority-record.md`.

@@ -1,11 +1,0 @@
-Status: open
-
-# A package stays undecided while one validator is down
-
-An independent tester of custody found it, with `custody/undecided_with_one_validator_down`. Of six validators, two hold the report, three do not, and one never returns. Replacing that one changed nothing.
-
-**Fixed.** A replacement ends the wait if the successor has `lost_predecessor` (`bug-lost-keys-block-closing.md`). The script's `--replace` sets it. The test is `package_that_a_dead_validator_leaves_undecided_expires_once_it_is_declared_lost`.
-
-**Open.** No rule decides while the sixth validator is merely silent. Either it and two liars among the three have completed a certificate, or the two holders are liars that signed the report after its window. The same seals come from both histories. Excluding denies a certified package in the first, and admitting lets two keys add history in the second. `model_detects_either_decision_with_one_silent_validator` tries both rules, and finds both violations. The script without options still fails.
-
-**A second review** looked for evidence beyond the seals. Nobody has counted a quorum (CE 243) in either history, and no holder can prove that it gave no assurance. Only the builder can tell an honest late report from an invented one. It would have to upload the bundle to the unsure validators, which would rerun refine, since two shards rebuild nothing after `--short-outage`. That is a new way into the store after the distribution window, in the node and both clients. It was not built.
