@@ -55,3 +55,5 @@ On one host with a load average above 100, in seven runs without link-time optim
 | Rust | 24.8 (17.4-37.7) | 13.7 (8.2-18.2) | 292 (235-549) | 76 (66-98) |
 | Bindings | 19.1 (15.9-27.8) | 15.7 (10.1-17.9) | 204 (186-242) | 90 (79-116) |
 | Python of 0.3.0 | 42.1 (38.2-48.5) | 11.8 (8.8-15.6) | 683 (506-860) | 212 (164-286) |
+
+A second series, at a load average of 300, was worse for large reads: 98 (76-156) against Rust's 75 (65-113), or 1.31 times. Its other ratios were 0.86 to 1.00. No idle host was measured. The likely cause is the copy into a new `bytes` object, after `fetch_file` has already concatenated the segments. Writing the segments directly into that object would save one copy.
