@@ -37,6 +37,9 @@ pub trait LedgerProbe: Send + Sync {
     /// Called for each block that becomes the head, also when the log is replayed.
     fn observe_block(&self, block: &FinalBlock);
 
+    /// Called when the shard of `entry` has become durable.
+    fn observe_shard(&self, entry: Entry);
+
     /// Called before the shard of `entry` is assured, with what the ledger's rules say about that.
     fn observe_assurance(&self, entry: Entry, permission: Permission);
 }

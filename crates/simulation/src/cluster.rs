@@ -197,6 +197,7 @@ impl Cluster {
     pub fn set_clocks_ahead(&self, slot_count: Slot) {
         let offset = self.parameters().slot_duration() * slot_count;
         let network_offset = self.network_clock.now().saturating_sub(self.clock.now()).max(offset);
+        self.observer.ledger.lock().clock_step_count += 1;
         self.network_clock.set_offset(network_offset.as_millis() as i64);
         self.client_clock.set_offset(offset.as_millis() as i64);
         self.hosts.iter().for_each(|host| host.set_clock_offset(offset.as_millis() as i64));

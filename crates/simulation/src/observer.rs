@@ -24,7 +24,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::{
-    Behavior, HostIndex, TestPackage, Violation,
+    Behavior, HostIndex, Rewrite, TestPackage, Violation,
     executor::{MAX_SHORT_JOB_MS, delay_current_job},
     ledger::LedgerHistory,
     samples::MessageSamples,
@@ -32,9 +32,11 @@ use crate::{
 
 /// The record of one run.
 pub struct Observer {
-    schedule: Arc<Schedule>,
+    pub(crate) schedule: Arc<Schedule>,
     state: Mutex<State>,
     pub(crate) ledger: Mutex<LedgerHistory>,
+    /// These rewrites outlast the other faults of their hosts.
+    pub(crate) ledger_liars: Mutex<BTreeMap<HostIndex, Rewrite>>,
     pub(crate) samples: Mutex<MessageSamples>,
 }
 
@@ -70,6 +72,7 @@ impl Observer {
             schedule,
             state: Mutex::default(),
             ledger: Mutex::default(),
+            ledger_liars: Mutex::default(),
             samples: Mutex::default(),
         }
     }
@@ -113,6 +116,29 @@ impl Observer {
     /// Returns the number of validator indices that have ever replied with an assurance of `package`.
     pub fn count_assurers(&self, package: &TestPackage) -> usize {
         self.state.lock().assurers.get(&package.hash()).map_or(0, BTreeSet::len)
+    }
+
+    /// Returns the number of validator indices that have assured `package` with the ledger's permission.
+    pub fn count_permitted_assurers(&self, package: &TestPackage) -> usize {
+        let (history, report_hash) = (self.ledger.lock(), package.report.hash().0);
+        let mut entries =
+            history.entries.iter().filter(|(entry, _)| entry.report_hash == report_hash);
+        entries.next().map_or(0, |(_, history)| history.assurers.len())
+    }
+
+    /// Returns the state after the highest final block.
+    pub fn get_ledger_state(&self) -> coreguard_ledger::State {
+        self.ledger.lock().state.clone().expect("the first block is final")
+    }
+
+    /// Returns the number of reports of which any host has stored a shard.
+    pub fn count_stored_entries(&self) -> usize {
+        self.ledger.lock().entries.len()
+    }
+
+    /// Returns whether the ledger has certified `package`.
+    pub fn is_certified(&self, package: &TestPackage) -> bool {
+        self.ledger.lock().is_certified(&package.report.hash().0)
     }
 
     /// Returns whether a quorum had replied with assurances of `package` before its slot was settled.
@@ -309,6 +335,12 @@ impl Interceptor for Probe {
         self.observer.state.lock().messages.update(&header.encode()).update(content);
         self.inspect(context, &message);
         self.observer.samples.lock().insert(context.into(), message.clone());
+        let time = self.clock.now().max(self.network_clock.now());
+        self.observer.ledger.lock().record_clock(self.validator, time);
+        let mut message = message;
+        if let Some(rewrite) = self.observer.ledger_liars.lock().get_mut(&self.host) {
+            message = rewrite(context, message)?;
+        }
         match &mut self.behavior.lock().rewrite {
             Some(rewrite) => rewrite(context, message),
             None => Some(message),

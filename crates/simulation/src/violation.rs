@@ -38,8 +38,8 @@ pub enum Violation {
     FailedAudit { package: WorkPackageHash, cause: String },
     #[error("host {host} has a false gauge: {cause}")]
     FalseGauge { host: HostIndex, cause: String },
-    #[error("host {host} has another block at height {height} than an earlier process")]
-    LedgerFork { host: HostIndex, height: u64 },
+    #[error("ledger invariant {invariant}: {cause}")]
+    Ledger { invariant: u8, cause: String },
     #[error("no progress: {0}")]
     NoProgress(String),
 }

@@ -105,6 +105,9 @@ impl Chain {
     /// Notes that the shard of `guarantee` is durable.
     pub fn add_held_entry(&self, guarantee: &VerifiedGuarantee) {
         self.ledger.holdings.lock().add_entry(guarantee.into(), self.get_uptime());
+        if let Some(probe) = &self.ledger_probe {
+            probe.observe_shard(guarantee.into());
+        }
     }
 
     /// Returns the time up to which retention has elapsed by this validator's running time.

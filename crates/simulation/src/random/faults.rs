@@ -17,7 +17,8 @@ use rand_chacha::ChaCha8Rng;
 use tokio::time::sleep;
 
 use super::{
-    Counters, checks, collusion::Collusion, false_messages, retirement, workload::Workload,
+    Counters, checks, collusion::Collusion, false_messages, ledger_lies, retirement,
+    workload::Workload,
 };
 use crate::{Behavior, Cluster, FaultyPeer, HostIndex, Route, Violation, delay_current_job};
 
@@ -98,6 +99,7 @@ impl FaultInjector {
             .choose_multiple(&mut cluster.rng, usize::from(validator_count / 3));
         let is_unreliable =
             |&host: &HostIndex| validators.contains(&cluster.get_host(host).validator);
+        cluster.observer.ledger.lock().faulty_indices = Some(validators.iter().copied().collect());
         let hosts = cluster.list_running_hosts();
         let unreliable = (hosts.iter().copied().filter(is_unreliable))
             .map(|host| (host, cluster.get_host(host).disk.snapshot()));
@@ -120,6 +122,26 @@ impl FaultInjector {
 
     pub fn list_unreliable_hosts(&self) -> Vec<HostIndex> {
         self.unreliable.keys().copied().collect()
+    }
+
+    /// Makes the unreliable hosts lie in the ledger, beside their other faults.
+    pub fn start_ledger_lies(&mut self, cluster: &mut Cluster) {
+        *self.counters.entry("liars in the ledger").or_default() += self.unreliable.len() as u64;
+        for &host in self.unreliable.keys() {
+            let (observer, rng) =
+                (cluster.observer.clone(), ChaCha8Rng::from_rng(&mut cluster.rng));
+            let rewrite = ledger_lies::build_rewrite(observer, &cluster.get_host(host).seed, rng);
+            cluster.observer.ledger_liars.lock().insert(host, rewrite);
+        }
+    }
+
+    /// Cuts the power of all hosts, which must have no fault, and starts them again.
+    pub async fn restart_all(&mut self, cluster: &mut Cluster) {
+        *self.counters.entry("power losses of all hosts").or_default() += 1;
+        self.hosts.iter().for_each(|&host| cluster.cut_power(host));
+        for &host in &self.hosts {
+            start_node(cluster, host).await;
+        }
     }
 
     /// Restarts the unreliable `host` on an empty disk.

@@ -8,6 +8,8 @@ mod faults;
 mod faulty_guarantors;
 mod follower;
 mod history;
+mod ledger_checks;
+mod ledger_lies;
 mod reads;
 mod retirement;
 mod workload;
@@ -64,6 +66,9 @@ pub fn run_seed(seed: u64) -> Outcome<Counters> {
             Turnover::LongHistory => history::run(cluster, &mut workload).await,
         };
         let mut injector = FaultInjector::new(cluster);
+        if cluster.rng.random() {
+            injector.start_ledger_lies(cluster);
+        }
         if cluster.rng.random_ratio(1, 4) {
             faulty_guarantors::forward_false_assurances(cluster, &mut workload, &injector).await;
         }
@@ -99,12 +104,18 @@ pub fn run_seed(seed: u64) -> Outcome<Counters> {
             injector.heal(cluster, heal_probability).await;
         }
         injector.heal(cluster, 1.0).await;
+        if cluster.rng.random_ratio(1, 4) {
+            injector.restart_all(cluster).await;
+        }
         injector.reveal_secrets(cluster, &mut workload).await;
+        cluster.observer.ledger_liars.lock().clear();
         check_recovery(cluster, &mut workload).await;
         let followed_count = follower.check_complete(cluster, &workload).await;
         workload.check_final_failures(cluster, &follower);
         retirement::wait_until_released(cluster, &mut workload).await;
         let late_count = injector.collusion.check_late_guarantees(cluster).await;
+        let awaits_retention = cluster.rng.random_ratio(1, 4);
+        ledger_checks::check_ledger_recovery(cluster, &mut workload, awaits_retention).await;
         cluster.list_hosts().for_each(|host| cluster.cut_power(host));
         let mut counters = workload.counters;
         counters.insert("replaced validators", replacement_count as u64);
@@ -148,6 +159,9 @@ fn draw_config(seed: u64) -> (ClusterConfig, Turnover) {
     if config.parameters.validator_count == 6 && config.parameters.epoch_slots >= 24 {
         config.parameters.tickets_per_validator = 1;
     }
+    config.uses_bls_keys = rng.random_ratio(1, 8);
+    config.block_ms =
+        (validator_count < LARGE_VALIDATOR_COUNT && rng.random_ratio(1, 4)).then_some(1_000);
     (config, turnover)
 }
 

@@ -195,6 +195,15 @@ impl Workload {
         }
     }
 
+    /// Iterates over the packages whose builder was told that they have expired.
+    pub fn list_expired(&self) -> impl Iterator<Item = &Arc<TestPackage>> {
+        let expired = self
+            .final_failures
+            .iter()
+            .filter(|(_, error)| matches!(error, SubmitError::Expired(_)));
+        expired.map(|(package, _)| package)
+    }
+
     /// Submits a package of a builder that no core authorizes.
     pub fn submit_unauthorized(&mut self, cluster: &Cluster) {
         let work = PackageBuilder::compute(1).build().expect("the work is within limits");

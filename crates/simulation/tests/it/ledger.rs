@@ -2,8 +2,14 @@
 
 #![allow(clippy::unwrap_used, reason = "a panic fails the test")]
 
+use std::time::Duration;
+
 use coreguard_ledger::{Header, Height};
-use coreguard_simulation::{Cluster, ClusterConfig, HostIndex};
+use coreguard_protocol::{CoreIndex, get_group_quota, messages::kind};
+use coreguard_simulation::{Cluster, ClusterConfig, FaultyPeer, HostIndex, RepeatedKey};
+use coreguard_store::{Fault, FaultKind};
+use futures::future::join_all;
+use tokio::time::Instant;
 
 use crate::support::*;
 
@@ -31,7 +37,7 @@ fn new_network_starts_its_ledger_and_certifies_each_package() {
         assert!((11..=12).contains(&count_new_blocks(cluster, 2).await));
         let old_root = get_head(cluster, 0).events_root;
         let package = certify_small(cluster, 0).await;
-        tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+        tokio::time::sleep(Duration::from_secs(3)).await;
         let status = cluster.get_host(8).get_status().unwrap().ledger;
         assert_eq!((status.entry_count, status.pending_count), (1, 0));
         assert_ne!(status.head.unwrap().events_root, old_root);
@@ -87,5 +93,104 @@ fn successor_votes_and_seals_in_place_of_its_predecessor() {
         let is_closed =
             cluster.wait_until(25, |cluster| get_head(cluster, successor).closed_end > term_start);
         assert!(is_closed.await);
+    });
+}
+
+#[test]
+fn receipts_continue_in_a_halt_and_are_certified_after_it() {
+    run_ledger(async |cluster| {
+        for host in cluster.list_hosts() {
+            cluster.get_host(host).behavior.lock().rewrite = Some(Box::new(|context, message| {
+                (context.kind != kind::LEDGER || !context.is_initiator).then_some(message)
+            }));
+        }
+        cluster.wait_slots(1).await;
+        let height = get_head(cluster, 0).height;
+        let packages = certify_series(cluster, 25).await;
+        assert_eq!(get_head(cluster, 0).height, height);
+        assert!(
+            packages.iter().all(|package| cluster.observer.count_permitted_assurers(package) == 9)
+        );
+
+        cluster.list_hosts().for_each(|host| cluster.get_host(host).behavior.lock().rewrite = None);
+        let is_certified = |cluster: &Cluster| {
+            packages.iter().all(|package| cluster.observer.is_certified(package))
+        };
+        assert!(cluster.wait_until(3, is_certified).await);
+    });
+}
+
+#[test]
+fn blocks_continue_on_full_disks() {
+    run_ledger(async |cluster| {
+        certify_small(cluster, 0).await;
+        let fault = Fault { kind: FaultKind::NoSpace, after_operations: 0 };
+        cluster.hosts.iter().for_each(|host| host.disk.set_fault(Some(fault)));
+        // That many blocks fill the log several times.
+        assert!(count_new_blocks(cluster, 40).await >= 230);
+    });
+}
+
+#[test]
+fn blocks_resume_after_every_disk_has_failed_its_syncs() {
+    run_ledger(async |cluster| {
+        let fault = Fault { kind: FaultKind::SyncError, after_operations: 0 };
+        cluster.hosts.iter().for_each(|host| host.disk.set_fault(Some(fault)));
+        assert!(count_new_blocks(cluster, 3).await <= 1);
+        cluster.hosts.iter().for_each(|host| host.disk.set_fault(None));
+        assert!(count_new_blocks(cluster, 3).await >= 10);
+    });
+}
+
+/// Returns the longest time from a receipt to its certification, for one package of `core` per slot.
+async fn measure_certification(
+    cluster: &mut Cluster,
+    core: CoreIndex,
+    slot_count: u32,
+) -> Duration {
+    let mut max_delay = Duration::ZERO;
+    for _ in 0..slot_count {
+        let next_slot = cluster.get_slot() + 1;
+        let (package, start) = (certify_small(cluster, core).await, Instant::now());
+        assert!(cluster.wait_until(5, |cluster| cluster.observer.is_certified(&package)).await);
+        max_delay = max_delay.max(start.elapsed());
+        cluster.wait_for_slot(next_slot).await;
+    }
+    max_delay
+}
+
+#[test]
+fn flood_of_two_guarantors_delays_no_other_core() {
+    let mut config = ClusterConfig { block_ms: Some(1_000), ..ClusterConfig::new(1, 30) };
+    (config.parameters.rotation_slots, config.parameters.epoch_slots) = (12, 60);
+    run_with(config, async |cluster| {
+        let undisturbed_delay = measure_certification(cluster, 1, 3).await;
+        let (pair, slot) = (cluster.get_pair(0), cluster.get_slot());
+        let (template, peer) = (prepare_small(cluster, 0), FaultyPeer::start(cluster, pair[0]));
+        // Each validator gets a whole quota of reports that no other one has.
+        let quota = get_group_quota(&cluster.parameters().get_rotation(slot));
+        for host in cluster.list_running_hosts() {
+            let forgeries = Vec::from_iter(
+                (0..quota).map(|_| cluster.forge(&template, RepeatedKey::SegmentsRoot, pair, slot)),
+            );
+            join_all(forgeries.iter().map(|forgery| peer.push_shard(host, forgery))).await;
+        }
+        drop(peer);
+        cluster.restart([pair[0]]).await;
+
+        let end_slot = cluster.parameters().get_settled_slot(slot) + 2;
+        let delay = measure_certification(cluster, 1, end_slot - cluster.get_slot()).await;
+        assert!(
+            delay <= undisturbed_delay + Duration::from_millis(300),
+            "{delay:?}, {undisturbed_delay:?}"
+        );
+        let state = cluster.observer.get_ledger_state();
+        assert!(state.get_core_summary(1).closed_end > slot);
+        let is_drained = |cluster: &Cluster| {
+            let state = cluster.observer.get_ledger_state();
+            state.header().closed_end > slot && state.count_pending_entries() == 0
+        };
+        assert!(cluster.wait_until(10, is_drained).await);
+        assert!(cluster.observer.count_stored_entries() > 28 * quota);
     });
 }

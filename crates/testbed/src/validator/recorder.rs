@@ -80,6 +80,8 @@ impl LedgerProbe for Recorder {
         });
     }
 
+    fn observe_shard(&self, _: Entry) {}
+
     fn observe_assurance(&self, _: Entry, _: Permission) {}
 }
 

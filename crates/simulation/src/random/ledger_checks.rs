@@ -1,0 +1,96 @@
+//! The ledger's invariants that hold once the faults have ended.
+
+use coreguard_ledger::{Entry, Header};
+use coreguard_protocol::{Slot, hex::to_hex};
+
+use super::workload::Workload;
+use crate::{Cluster, Violation};
+
+/// Covers the rounds after a long halt, and 16 blocks until a pending entry is listed again.
+const MAX_RECOVERY_SLOTS: Slot = 40;
+/// With a longer retention, the scenario does not wait for its end.
+const MAX_AWAITED_RETENTION_SLOTS: Slot = 100;
+
+/// Returns whether the head of every current validator satisfies `condition`.
+fn have_all_heads(cluster: &Cluster, condition: impl Fn(Header) -> bool) -> bool {
+    (0..cluster.parameters().validator_count).all(|validator| {
+        let status =
+            cluster.get_host(cluster.get_holder(validator, cluster.get_slot())).get_status();
+        status.and_then(|status| status.ledger.head).is_some_and(&condition)
+    })
+}
+
+/// Returns the entries that a quorum has assured with the ledger's permission, and that are retained
+/// but not certified.
+fn list_uncertified_receipts(cluster: &Cluster) -> Vec<Entry> {
+    let (history, parameters) = (cluster.observer.ledger.lock(), cluster.parameters());
+    let oldest_anchor = parameters.get_oldest_retained_anchor(cluster.get_slot());
+    let uncertified = history.entries.iter().filter(|(entry, assured)| {
+        assured.assurers.len() >= parameters.quorum()
+            && entry.anchor_slot >= oldest_anchor
+            && !history.certified.contains(entry)
+    });
+    uncertified.map(|(entry, _)| *entry).collect()
+}
+
+/// Checks invariants 3 and 8.
+pub async fn check_ledger_recovery(
+    cluster: &Cluster,
+    workload: &mut Workload,
+    awaits_retention: bool,
+) {
+    let (parameters, slot) = (cluster.parameters(), cluster.get_slot());
+    let report = |invariant, cause| cluster.observer.report(Violation::Ledger { invariant, cause });
+    let describe_heads = || {
+        let statuses =
+            cluster.hosts.iter().map(|host| host.get_status().map(|status| status.ledger));
+        let heads = statuses.map(|status| {
+            let (status, head) = status.zip(status?.head)?;
+            Some((head.height, status.round, head.closed_end, head.retained_start))
+        });
+        format!("heights, rounds, closed_end and retained_start are {:?}", Vec::from_iter(heads))
+    };
+    let settled_end = parameters.get_settled_anchor_end(slot);
+    let time_ms = parameters.get_slot_start(slot).as_millis() as u64;
+    let has_recovered = |cluster: &Cluster| {
+        have_all_heads(cluster, |head| head.time_ms >= time_ms && head.closed_end >= settled_end)
+    };
+    if !cluster.wait_until(MAX_RECOVERY_SLOTS, has_recovered).await {
+        return report(8, format!("slot {settled_end} does not close; {}", describe_heads()));
+    }
+    if !cluster
+        .wait_until(MAX_RECOVERY_SLOTS, |cluster| list_uncertified_receipts(cluster).is_empty())
+        .await
+    {
+        report(8, format!("receipts are not certified: {:?}", list_uncertified_receipts(cluster)));
+    }
+    if awaits_retention && parameters.retention_slots <= MAX_AWAITED_RETENTION_SLOTS {
+        // Halts and jumps delay the end of retention for one retention period.
+        let max_slots = 2 * parameters.get_expiry_slot(0) + MAX_RECOVERY_SLOTS;
+        *workload.counters.entry("ends of retention in the ledger").or_default() += 1;
+        if !cluster
+            .wait_until(max_slots, |cluster| {
+                have_all_heads(cluster, |head| head.retained_start > slot)
+            })
+            .await
+        {
+            report(8, format!("the retention of slot {slot} does not end; {}", describe_heads()));
+        }
+    }
+
+    let history = cluster.observer.ledger.lock();
+    for package in
+        workload.list_expired().filter(|package| history.is_certified(&package.report.hash().0))
+    {
+        report(3, format!("package {} is certified", to_hex(&package.hash())));
+    }
+    let height = history.state.as_ref().map_or(0, |state| state.header().height);
+    let uncertified_count =
+        history.entries.keys().filter(|entry| !history.certified.contains(entry)).count();
+    workload.counters.extend([
+        ("ledger blocks", height),
+        ("ledger blocks after a round change", history.late_block_count),
+        ("stored entries that the ledger has certified", history.certified.len() as u64),
+        ("stored entries that it has not certified", uncertified_count as u64),
+    ]);
+}
