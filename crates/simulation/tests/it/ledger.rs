@@ -124,7 +124,7 @@ fn receipts_continue_in_a_halt_and_are_certified_after_it() {
 fn blocks_continue_on_full_disks() {
     run_ledger(async |cluster| {
         certify_small(cluster, 0).await;
-        let fault = Fault { kind: FaultKind::NoSpace, after_operations: 0 };
+        let fault = Fault { kind: FaultKind::NoFreeBlocks, after_operations: 0 };
         cluster.hosts.iter().for_each(|host| host.disk.set_fault(Some(fault)));
         // That many blocks fill the log several times.
         assert!(count_new_blocks(cluster, 40).await >= 230);
@@ -142,21 +142,20 @@ fn blocks_resume_after_every_disk_has_failed_its_syncs() {
     });
 }
 
-/// Returns the longest time from a receipt to its certification, for one package of `core` per slot.
-async fn measure_certification(
-    cluster: &mut Cluster,
-    core: CoreIndex,
-    slot_count: u32,
-) -> Duration {
-    let mut max_delay = Duration::ZERO;
+/// Submits one package of `core` per slot, and requires that the ledger runs at its full rate and
+/// certifies each in three blocks: one before it may be listed, one that lists it and one more.
+async fn check_certification(cluster: &mut Cluster, core: CoreIndex, slot_count: u32) {
+    let get_height = |cluster: &Cluster| cluster.observer.get_ledger_state().header().height;
+    let (start_height, start) = (get_height(cluster), Instant::now());
     for _ in 0..slot_count {
         let next_slot = cluster.get_slot() + 1;
-        let (package, start) = (certify_small(cluster, core).await, Instant::now());
-        assert!(cluster.wait_until(5, |cluster| cluster.observer.is_certified(&package)).await);
-        max_delay = max_delay.max(start.elapsed());
+        let package = certify_small(cluster, core).await;
+        let receipt_height = get_height(cluster);
+        assert!(cluster.wait_until(1, |cluster| cluster.observer.is_certified(&package)).await);
+        assert!(get_height(cluster) <= receipt_height + 3);
         cluster.wait_for_slot(next_slot).await;
     }
-    max_delay
+    assert!(get_height(cluster) - start_height + 1 >= start.elapsed().as_secs());
 }
 
 #[test]
@@ -164,7 +163,6 @@ fn flood_of_two_guarantors_delays_no_other_core() {
     let mut config = ClusterConfig { block_ms: Some(1_000), ..ClusterConfig::new(1, 30) };
     (config.parameters.rotation_slots, config.parameters.epoch_slots) = (12, 60);
     run_with(config, async |cluster| {
-        let undisturbed_delay = measure_certification(cluster, 1, 3).await;
         let (pair, slot) = (cluster.get_pair(0), cluster.get_slot());
         let (template, peer) = (prepare_small(cluster, 0), FaultyPeer::start(cluster, pair[0]));
         // Each validator gets a whole quota of reports that no other one has.
@@ -179,11 +177,7 @@ fn flood_of_two_guarantors_delays_no_other_core() {
         cluster.restart([pair[0]]).await;
 
         let end_slot = cluster.parameters().get_settled_slot(slot) + 2;
-        let delay = measure_certification(cluster, 1, end_slot - cluster.get_slot()).await;
-        assert!(
-            delay <= undisturbed_delay + Duration::from_millis(300),
-            "{delay:?}, {undisturbed_delay:?}"
-        );
+        check_certification(cluster, 1, end_slot - cluster.get_slot()).await;
         let state = cluster.observer.get_ledger_state();
         assert!(state.get_core_summary(1).closed_end > slot);
         let is_drained = |cluster: &Cluster| {
