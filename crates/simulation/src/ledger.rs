@@ -20,7 +20,7 @@ use std::{
 use coreguard_ledger::{Entry, EventKind, FinalBlock, Header, Height, Permission, State, Status};
 use coreguard_node::LedgerProbe;
 use coreguard_protocol::{
-    ChainView, Hash, MAX_CLOCK_SKEW, Network, Parameters, ValIndex, hex::to_hex,
+    ChainView, Hash, MAX_CLOCK_SKEW, Network, Parameters, Slot, ValIndex, hex::to_hex,
 };
 use tokio::time::Instant;
 
@@ -60,6 +60,8 @@ pub(crate) struct LedgerHistory {
     pub clock_step_count: u32,
     /// The latest time of any correct validator's clock, and when it was read.
     latest_time: Option<(Duration, Instant)>,
+    /// Validators delete by their own clocks, which run during a halt. They then deny what they assured.
+    oldest_stored_anchor: Slot,
     /// The blocks that became final after round zero.
     pub late_block_count: u64,
 }
@@ -148,7 +150,7 @@ impl LedgerHistory {
             return Ok(());
         };
         let is_expired = matches!(state.get_status(entry), Status::Dropped | Status::Closed)
-            && entry.anchor_slot >= state.header().retained_start
+            && entry.anchor_slot >= state.header().retained_start.max(self.oldest_stored_anchor)
             && !self.certified.contains(entry);
         let assurers = &self.entries[entry].assurers;
         require(
@@ -196,7 +198,10 @@ fn describe(entry: &Entry, problem: &str) -> String {
 
 impl Probe {
     fn update_history(&self, update: impl FnOnce(&mut LedgerHistory) -> Result<(), Breach>) {
-        let mut history = self.observer.ledger.lock();
+        let (mut history, parameters) =
+            (self.observer.ledger.lock(), self.observer.schedule.parameters());
+        history.oldest_stored_anchor =
+            parameters.get_oldest_retained_anchor(parameters.get_slot(self.network_clock.now()));
         if let Err((invariant, cause)) = update(&mut history) {
             // One broken invariant would be reported again for each later block.
             history.faulty_indices = None;
