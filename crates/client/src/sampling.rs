@@ -1,10 +1,10 @@
 //! Counts the holders of a few retained packages (CE 208, 214 and 232).
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, ops::Range};
 
 use coreguard_protocol::{
     Epoch, MAX_CLOCK_SKEW, PeerDetails, Slot, VerifiedGuarantee,
-    messages::{ListPosition, ListRequest, ListResponse, SealScope},
+    messages::{ListPosition, ListRequest, ListResponse, SealScope, list_weakest_slots},
 };
 use coreguard_request::{
     Fanout,
@@ -16,11 +16,13 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use crate::{Client, Error, client::REQUEST_TIMEOUT, status::MIN_STRAGGLER_WAIT};
+use crate::{Client, Error, NetworkStatus, client::REQUEST_TIMEOUT, status::MIN_STRAGGLER_WAIT};
 
 const CONCURRENT_LISTER_COUNT: usize = 4;
 /// The packages that one sample tries, since some are expiring or have no certificate.
 const MAX_CANDIDATE_COUNT: usize = 4;
+/// The same, for the packages with the fewest holders. Uncertified ones are among those.
+const MAX_WEAK_CANDIDATE_COUNT: usize = 8;
 
 impl Client {
     /// Returns up to `sample_count` packages from across the retention window, each with the number
@@ -42,17 +44,72 @@ impl Client {
             let untried =
                 page.into_iter().filter(|&position| tried_positions.lock().insert(position));
             for position in untried.take(MAX_CANDIDATE_COUNT) {
-                let found =
-                    self.copy_listed(std::slice::from_ref(&lister), [position].into()).await;
-                if let Some(guarantee) = found.ok()?.pop()
-                    && let Some(holder_count) = self.count_holders(epoch, &guarantee).await
-                {
-                    return Some((guarantee, holder_count));
+                if let Some(sample) = self.sample_package(epoch, &lister, position).await {
+                    return Some(sample);
                 }
             }
             None
         };
         Ok(join_all((0..sample_count).map(&take_sample)).await.into_iter().flatten().collect())
+    }
+
+    /// As [`Self::sample_holder_counts`], for the package with the fewest holders in the slots in
+    /// which most validators of `status` are incomplete. It is `None` if all are complete.
+    pub async fn find_weakest_package(
+        &self,
+        status: &NetworkStatus,
+    ) -> Option<(VerifiedGuarantee, usize)> {
+        let (parameters, epoch) = (self.parameters(), &status.epoch);
+        let fetch_page = |Range { start, end: end_slot }| {
+            let first_slot = self.get_oldest_unexpiring_anchor().max(start).min(end_slot);
+            self.fetch_any_page(
+                epoch,
+                ListRequest { first_slot, end_slot, core: None, after: None },
+            )
+        };
+        let ranges = list_weakest_slots(status.repair_statuses.iter().flatten());
+        let (listers, pages): (Vec<_>, Vec<_>) =
+            join_all(ranges.into_iter().map(fetch_page)).await.into_iter().flatten().unzip();
+        let positions = parameters.select_checked_positions(pages.clone());
+        if positions.is_empty() {
+            return None;
+        }
+        let answers = self.poll_holdings(epoch, &positions).await;
+        let count_holders = |index| answers.iter().filter(|is_held| is_held[index]).count();
+        let mut candidates = Vec::from_iter((0..positions.len()).map(count_holders).zip(positions));
+        candidates.retain(|&(holder_count, position)| {
+            holder_count >= parameters.quorum().min(answers.len())
+                || status.slot >= parameters.get_decided_slot(position.anchor_slot)
+        });
+        candidates.sort_unstable();
+        let take_sample = async |&(_, position): &(usize, ListPosition)| {
+            let page_index = pages.iter().position(|page| page.contains(&position))?;
+            self.sample_package(epoch, &listers[page_index], position).await
+        };
+        let samples = join_all(candidates.iter().take(MAX_WEAK_CANDIDATE_COUNT).map(take_sample));
+        samples.await.into_iter().flatten().min_by_key(|&(_, holder_count)| holder_count)
+    }
+
+    /// Verifies the guarantee that `lister` has listed at `position`, and counts its holders.
+    async fn sample_package(
+        &self,
+        epoch: &Epoch,
+        lister: &PeerDetails,
+        position: ListPosition,
+    ) -> Option<(VerifiedGuarantee, usize)> {
+        let found = self.copy_listed(std::slice::from_ref(lister), [position].into()).await;
+        let guarantee = found.ok()?.pop()?;
+        let holder_count = self.count_holders(epoch, &guarantee).await?;
+        Some((guarantee, holder_count))
+    }
+
+    /// Returns, for each validator that answers, whether it holds its shard of each of `positions`.
+    async fn poll_holdings(&self, epoch: &Epoch, positions: &Vec<ListPosition>) -> Vec<Vec<bool>> {
+        let request = |_, peer| self.call::<CheckShards>(peer, positions);
+        let deadline = Instant::now() + REQUEST_TIMEOUT;
+        let answers = self.recovery.ask_all(epoch, MIN_STRAGGLER_WAIT, deadline, request).await;
+        let answers = answers.into_iter().flatten().flatten();
+        answers.filter(|is_held| is_held.len() == positions.len()).collect()
     }
 
     /// Returns the oldest anchor slot that is retained also by a validator whose clock is ahead.
@@ -81,19 +138,13 @@ impl Client {
     /// Returns `None` if the count would not show whether certified data is at risk.
     async fn count_holders(&self, epoch: &Epoch, guarantee: &VerifiedGuarantee) -> Option<usize> {
         let (parameters, position) = (self.parameters(), ListPosition::from(guarantee));
-        // An uncertified package is excluded only some slots after it has settled.
-        let decided_slot =
-            parameters.get_settled_slot(parameters.get_settled_slot(position.anchor_slot));
-        let is_decided = self.get_current_slot() >= decided_slot;
-        let positions = &vec![position];
-        let request = |_, peer| self.call::<CheckShards>(peer, positions);
-        let deadline = Instant::now() + REQUEST_TIMEOUT;
-        let answers = self.recovery.ask_all(epoch, MIN_STRAGGLER_WAIT, deadline, request).await;
-        let answers = Vec::from_iter(answers.into_iter().flatten().flatten());
+        let is_decided =
+            self.get_current_slot() >= parameters.get_decided_slot(position.anchor_slot);
+        let answers = self.poll_holdings(epoch, &vec![position]).await;
         if answers.is_empty() || position.anchor_slot < self.get_oldest_unexpiring_anchor() {
             return None;
         }
-        let holder_count = answers.iter().filter(|is_held| is_held[..] == [true]).count();
+        let holder_count = answers.iter().filter(|is_held| is_held[0]).count();
         if holder_count >= parameters.quorum() || holder_count == answers.len() {
             return Some(holder_count);
         }

@@ -1,15 +1,15 @@
-//! One view of the whole network, from what each validator says about itself (CE 209, 230, 236, 248).
+//! One view of the whole network, from what each validator says about itself (CE 209, 217, 230, 236, 248).
 
 use std::{collections::BTreeSet, ops::Range, sync::Arc, time::Duration};
 
 use coreguard_protocol::{
     AuthorizerHash, CoreIndex, Epoch, EpochIndex, Group, MAX_CLOCK_SKEW, Slot, Tenure, ValIndex,
     Validator, list_tenures_since,
-    messages::{CoreQueue, CustodyStatus, LotteryStatus, NodeStatus},
+    messages::{CoreQueue, CustodyStatus, LotteryStatus, NodeStatus, RepairStatus},
 };
 use coreguard_request::methods::{
     CheckMayStop, GetCoreQueue, GetCustodyStatus, GetLotteryStatus, GetNodeStatus, GetProcessInfo,
-    ListDisconnectedPeers,
+    GetRepairStatus, ListDisconnectedPeers,
 };
 use coreguard_runtime::Clock;
 use futures::future::join_all;
@@ -84,6 +84,8 @@ pub struct NetworkStatus {
     pub validators: Vec<Result<ValidatorStatus, RequestError>>,
     /// The release that each validator says it runs, by index.
     pub versions: Vec<Option<String>>,
+    /// What each validator says about its missing shards, by index.
+    pub repair_statuses: Vec<Option<RepairStatus>>,
     /// The earlier holders of each index, newest first.
     pub replaced_validators: Vec<ReplacedValidator>,
     /// The peers to which each validator says it has no connection, by index, or `None` if it did not
@@ -195,12 +197,13 @@ impl Client {
             let validator = epoch.get_validator(index);
             async move {
                 self.dial_validator(validator, announcements).await;
-                let (status, stored_anchor) = tokio::join!(
+                let (status, repair, stored_anchor) = tokio::join!(
                     biased;
                     self.fetch_full_status(validator),
+                    self.fetch_repair_status(validator),
                     self.fetch_stored_anchor(peer, slot),
                 );
-                Ok((status?, stored_anchor.ok()))
+                Ok((status?, repair.ok(), stored_anchor.ok()))
             }
         };
         let deadline = Instant::now() + REQUEST_TIMEOUT;
@@ -208,14 +211,17 @@ impl Client {
         let fetch_replaced = |slots| self.fetch_replaced_validators(slots, slot, announcements);
         let (answers, mut replaced_validators) =
             tokio::join!(biased; answers, fetch_replaced(oldest_anchor..slot));
-        let stored_anchors = answers.iter().flatten().flatten().filter_map(|(_, anchor)| *anchor);
+        let stored_anchors = answers.iter().flatten().flatten().filter_map(|(.., anchor)| *anchor);
         let stored_anchor = select_stored_anchor(self.parameters(), stored_anchors.collect());
-        let (validators, versions, disconnected_peers): (Vec<_>, _, _) = (answers.into_iter())
-            .map(|answer| match answer.unwrap_or(Err(RequestError::Timeout)) {
-                Ok(((status, version, disconnected), _)) => (Ok(status), version, disconnected),
-                Err(error) => (Err(error), None, None),
-            })
-            .collect();
+        let (validators, versions, disconnected_peers, repair_statuses): (Vec<_>, _, _, _) =
+            (answers.into_iter())
+                .map(|answer| match answer.unwrap_or(Err(RequestError::Timeout)) {
+                    Ok(((status, version, disconnected), repair, _)) => {
+                        (Ok(status), version, disconnected, repair)
+                    }
+                    Err(error) => (Err(error), None, None, None),
+                })
+                .collect();
         let is_ahead =
             |status: &&ValidatorStatus| status.clock_offset_ms > MAX_CLOCK_SKEW.as_millis() as i64;
         let ahead_count = validators.iter().flatten().filter(is_ahead).count();
@@ -250,6 +256,7 @@ impl Client {
             epoch,
             validators,
             versions,
+            repair_statuses,
             replaced_validators,
             disconnected_peers,
             quorum: self.parameters().quorum(),
@@ -323,13 +330,7 @@ impl Client {
             let requests = live.map(|index| {
                 self.call::<GetCoreQueue>(status.epoch.get_validator(index).to_peer(), &core)
             });
-            join_all(requests).await.into_iter().flatten().reduce(|left, right| CoreQueue {
-                running_count: left.running_count.max(right.running_count),
-                waiting_count: left.waiting_count.max(right.waiting_count),
-                cancelled_count: left.cancelled_count.max(right.cancelled_count),
-                overloaded_count: left.overloaded_count.max(right.overloaded_count),
-                rate_limited_count: left.rate_limited_count.max(right.rate_limited_count),
-            })
+            join_all(requests).await.into_iter().flatten().reduce(CoreQueue::merge)
         };
         join_all((0..).zip(status.get_groups()).map(fetch_group_queue)).await
     }
@@ -348,6 +349,19 @@ impl Client {
         validator: &Validator,
     ) -> Result<CustodyStatus, RequestError> {
         self.call::<GetCustodyStatus>(validator.to_peer(), &()).await
+    }
+
+    /// Asks one validator in which slots it lacks shards. The answer is that validator's word.
+    pub async fn fetch_repair_status(
+        &self,
+        validator: &Validator,
+    ) -> Result<RepairStatus, RequestError> {
+        match self.call::<GetRepairStatus>(validator.to_peer(), &()).await {
+            Err(error) if error.is_unsupported() => {
+                self.fetch_custody_status(validator).await.map(Into::into)
+            }
+            result => result,
+        }
     }
 
     /// Asks one validator for its tickets of `epoch`: the current epoch or, by default, the next.

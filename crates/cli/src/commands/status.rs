@@ -1,12 +1,12 @@
 //! `coreguard status`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
 use coreguard_client::{Client, NetworkStatus, RollupStatus, ValidatorStatus};
 use coreguard_protocol::{
     Group, MAX_CLOCK_SKEW, Parameters, ValIndex,
-    messages::{CoreQueue, CustodyStatus},
+    messages::{CoreQueue, CustodyStatus, RepairBacklog},
 };
 use serde_json::Value;
 
@@ -32,7 +32,13 @@ pub async fn run(args: Args) -> Result<Report> {
         .run_with_client(async |client| {
             let (status, parameters) = (client.fetch_network_status().await?, client.parameters());
             ensure!(status.count_live() > 0, client.explain_silence());
-            let samples = client.sample_holder_counts(args.samples.into()).await?;
+            let mut samples = client.sample_holder_counts(args.samples.into()).await?;
+            if args.samples > 0 {
+                samples.extend(client.find_weakest_package(&status).await);
+            }
+            let sampled_reports =
+                BTreeSet::from_iter(samples.iter().map(|(guarantee, _)| guarantee.report_hash()));
+            let backlog = RepairBacklog::new(status.repair_statuses.iter().flatten());
             let rollups = client.fetch_rollups().await?;
             let fewest_holders = samples.iter().min_by_key(|(_, holder_count)| holder_count);
 
@@ -101,9 +107,12 @@ pub async fn run(args: Args) -> Result<Report> {
                 .with("has_schedule_ended", parameters.get_epoch_index(status.slot) >= end_epoch)
                 .with("schedule_end_epoch", end_epoch)
                 .with("schedule_end_time", format_slot(parameters.get_epoch_start(end_epoch)))
-                .with("sampled_package_count", samples.len())
+                .with("sampled_package_count", sampled_reports.len())
                 .with("fewest_holders", fewest_holders.map(|(_, holder_count)| *holder_count))
-                .with("recovery_threshold", parameters.recovery_threshold());
+                .with("recovery_threshold", parameters.recovery_threshold())
+                .with("missing_shard_count", backlog.missing_shard_count)
+                .with("missing_bytes", backlog.missing_bytes)
+                .with("repair_remaining_secs", backlog.remaining_time.map(|time| time.as_secs()));
             if !args.groups {
                 return Ok(report);
             }

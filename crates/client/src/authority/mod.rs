@@ -311,7 +311,13 @@ impl Authority {
             let record = self.client.propose_record(&self.key, record, answers).await?;
             let deferred_indices = list_replaced(&record.roster, &target.roster);
             if !deferred_indices.is_empty() {
-                tracing::info!(?deferred_indices, ?incomplete_successors, "deferred replacements");
+                let fewest_holders = holders.count_fewest_holders();
+                tracing::info!(
+                    ?deferred_indices,
+                    ?incomplete_successors,
+                    fewest_holders,
+                    "deferred replacements"
+                );
             }
             holders.add_successors(&previous, &record.roster);
             self.append_record(record).await?;

@@ -1,12 +1,14 @@
 //! Decides which replacements of validators the next record may make.
 //!
-//! A certified package has a quorum of holders. While the keys of a quorum of indices have all
-//! their shards, at least R of those hold it, even if every replaced validator has stopped.
+//! While a handover runs, a validator is replaced only if each package keeps a quorum of holders
+//! without it, so that no package depends on the replaced validators. Holders are counted per anchor
+//! slot, from the slots in which each validator says that it is incomplete.
 
 use std::sync::Arc;
 
 use coreguard_protocol::{
-    ChainView, Parameters, Roster, Slot, ValIndex, Validator, messages::CustodyStatus,
+    ChainView, Parameters, Roster, Slot, ValIndex, Validator,
+    messages::{RepairStatus, count_fewest_holders},
 };
 use futures::future::join_all;
 
@@ -28,7 +30,11 @@ enum Holder {
 }
 
 /// The state of each index's holder.
-pub(super) struct Holders(Vec<Holder>);
+pub(super) struct Holders {
+    states: Vec<Holder>,
+    /// `None` if the key counts as holding no shard.
+    statuses: Vec<Option<RepairStatus>>,
+}
 
 impl Holders {
     /// Asks the validators of `answers` whether they have their shards.
@@ -39,19 +45,30 @@ impl Holders {
             let first_slot = parameters.get_epoch_start(client.schedule.get_key_start(index));
             let is_successor = first_slot > oldest_anchor;
             let Some(answer) = answers.iter().find(|answer| answer.validator.ed25519 == key) else {
-                return Holder::Unreachable { is_successor };
+                return (Holder::Unreachable { is_successor }, None);
             };
-            let status = client.fetch_custody_status(&answer.validator).await.ok();
-            if is_successor && !status.is_some_and(|status| status.is_complete_before(first_slot)) {
-                Holder::Incomplete
-            } else if status.is_none_or(CustodyStatus::is_incomplete) {
-                Holder::Refilling
+            let (custody, repair) = tokio::join!(
+                biased;
+                client.fetch_custody_status(&answer.validator),
+                client.fetch_repair_status(&answer.validator),
+            );
+            let (Ok(custody), Ok(mut repair)) = (custody, repair) else {
+                return (if is_successor { Holder::Incomplete } else { Holder::Refilling }, None);
+            };
+            if is_successor && !custody.is_complete_before(first_slot) {
+                // `repair` omits the shards that only the predecessor can supply.
+                repair.incomplete_slots.push(custody.complete_anchor_end..first_slot);
+                let has_started = first_slot <= client.get_current_slot();
+                (Holder::Incomplete, has_started.then_some(repair))
             } else {
-                Holder::Complete
+                let state =
+                    if custody.is_incomplete() { Holder::Refilling } else { Holder::Complete };
+                (state, Some(repair))
             }
         };
         let holders: Vec<_> = (0..).zip(&roster.validators).map(fetch_holder).collect();
-        Self(join_all(holders).await)
+        let (states, statuses) = join_all(holders).await.into_iter().unzip();
+        Self { states, statuses }
     }
 
     /// Returns `target` with only the replacements that the record after `previous` may make.
@@ -62,17 +79,20 @@ impl Holders {
         parameters: &Parameters,
     ) -> Target {
         let mut replaced = list_replaced(previous, &target.roster);
-        replaced.sort_by_key(|&index| self.0[index]);
-        let is_handover_running = self.0.iter().any(|holder| holder.is_incomplete_successor());
-        let mut complete_count =
-            self.0.iter().filter(|&&holder| holder == Holder::Complete).count();
+        replaced.sort_by_key(|&index| self.states[index]);
+        let is_handover_running = self.states.iter().any(|holder| holder.is_incomplete_successor());
+        let mut remaining = Vec::from_iter(self.statuses.iter().map(Option::as_ref));
         let mut limited = target.clone();
         for (rank, index) in replaced.into_iter().enumerate() {
-            complete_count -= usize::from(self.0[index] == Holder::Complete);
-            let is_safe = matches!(self.0[index], Holder::Unreachable { .. })
-                || !is_handover_running
-                || complete_count >= parameters.quorum();
-            if !is_safe || rank >= previous.get_replacement_limit() {
+            let status = remaining[index].take();
+            let is_safe = || {
+                matches!(self.states[index], Holder::Unreachable { .. })
+                    || !is_handover_running
+                    || count_fewest_holders(remaining.iter().flatten().copied())
+                        >= parameters.quorum()
+            };
+            if rank >= previous.get_replacement_limit() || !is_safe() {
+                remaining[index] = status;
                 Arc::make_mut(&mut limited.roster).validators[index] =
                     previous.validators[index].clone();
             }
@@ -83,21 +103,29 @@ impl Holders {
     /// Notes that `roster` now follows `previous`.
     pub fn add_successors(&mut self, previous: &Roster, roster: &Roster) {
         for index in list_replaced(previous, roster) {
-            self.0[index] = Holder::Incomplete;
+            (self.states[index], self.statuses[index]) = (Holder::Incomplete, None);
         }
+    }
+
+    /// Returns a lower bound on the holders of each package.
+    pub fn count_fewest_holders(&self) -> usize {
+        count_fewest_holders(self.statuses.iter().flatten())
     }
 
     /// Returns the indices whose successors are not known to have their shards.
     pub fn list_incomplete(&self) -> Vec<usize> {
-        (0..self.0.len()).filter(|&index| self.0[index].is_incomplete_successor()).collect()
+        (0..self.states.len())
+            .filter(|&index| self.states[index].is_incomplete_successor())
+            .collect()
     }
 
     /// Treats the successor at `index` as one that has its shards.
     pub fn assume_complete(&mut self, index: usize) {
-        self.0[index] = match self.0[index] {
+        self.states[index] = match self.states[index] {
             Holder::Unreachable { .. } => Holder::Unreachable { is_successor: false },
             Holder::Incomplete | Holder::Refilling | Holder::Complete => Holder::Complete,
         };
+        self.statuses[index] = (self.states[index] == Holder::Complete).then(RepairStatus::default);
     }
 }
 

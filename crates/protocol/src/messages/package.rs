@@ -210,6 +210,19 @@ pub struct CoreQueue {
     pub rate_limited_count: u64,
 }
 
+impl CoreQueue {
+    /// Returns the larger of each field, for two guarantors of one core.
+    pub fn merge(self, other: Self) -> Self {
+        Self {
+            running_count: self.running_count.max(other.running_count),
+            waiting_count: self.waiting_count.max(other.waiting_count),
+            cancelled_count: self.cancelled_count.max(other.cancelled_count),
+            overloaded_count: self.overloaded_count.max(other.overloaded_count),
+            rate_limited_count: self.rate_limited_count.max(other.rate_limited_count),
+        }
+    }
+}
+
 /// What some members of a row answered their relay.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct RelayReply {

@@ -1,6 +1,6 @@
 //! Messages about the shards that a validator lacks, and their repair.
 
-use std::{collections::BTreeMap, ops::Range, time::Duration};
+use std::{ops::Range, time::Duration};
 
 use coreguard_coding::Commitment;
 use jam_std_common::max_bundle_size;
@@ -166,19 +166,9 @@ impl From<CustodyStatus> for RepairStatus {
 /// Returns a lower bound on the number of these validators that hold their shard of any one retained,
 /// recoverable package. A false status changes the result by at most one.
 pub fn count_fewest_holders<'a>(statuses: impl IntoIterator<Item = &'a RepairStatus>) -> usize {
-    let (mut validator_count, mut changes) = (0, BTreeMap::<Slot, isize>::new());
-    for status in statuses {
-        validator_count += 1;
-        for slots in merge_slot_ranges(status.incomplete_slots.clone()) {
-            *changes.entry(slots.start).or_default() += 1;
-            *changes.entry(slots.end).or_default() -= 1;
-        }
-    }
-    let incomplete_counts = changes.into_values().scan(0, |count, change| {
-        *count += change;
-        Some(count.unsigned_abs())
-    });
-    validator_count - incomplete_counts.max().unwrap_or(0)
+    let statuses = Vec::from_iter(statuses);
+    let ranges = super::repair_summary::count_incomplete(statuses.iter().copied());
+    statuses.len() - ranges.into_iter().map(|(_, count)| count).max().unwrap_or(0)
 }
 
 /// Returns the fewest disjoint ranges that cover the same slots as `ranges`, in ascending order.

@@ -24,11 +24,11 @@ use coreguard_client::{
 };
 use coreguard_network::simulation::{Link, get_address};
 use coreguard_protocol::{
-    ChainView, Proposal, Reason, RecordList, Schedule, ScheduleRecord, ValIndex, Validator,
+    ChainView, Proposal, Reason, RecordList, Schedule, ScheduleRecord, Slot, ValIndex, Validator,
     codec::{self, Encode},
     development,
     hex::to_hex,
-    messages::{CustodyStatus, NodeStatus, kind},
+    messages::{CustodyStatus, NodeStatus, RepairStatus, kind},
 };
 use coreguard_refine::BuilderAuthorizer;
 use coreguard_runtime::TokioClock;
@@ -504,27 +504,62 @@ fn replaced_key_cannot_return_at_another_index() {
     });
 }
 
+/// Makes `host` report that it lacks a shard of anchor slot `slot`.
+fn report_missing_shard(cluster: &Cluster, host: HostIndex, slot: Slot) {
+    cluster.get_host(host).behavior.lock().rewrite = Some(Box::new(move |context, message| {
+        Some(match context.kind {
+            kind::GET_CUSTODY_STATUS if !context.is_initiator => {
+                let status = codec::decode(&message).unwrap();
+                let complete_anchor_end = slot;
+                codec::encode(&CustodyStatus {
+                    missing_shard_count: 1,
+                    complete_anchor_end,
+                    ..status
+                })
+            }
+            kind::GET_REPAIR_STATUS if !context.is_initiator => {
+                let incomplete_slots = Vec::from_iter(Some(slot..slot + 1));
+                let status = codec::decode(&message).unwrap();
+                codec::encode(&RepairStatus { missing_shard_count: 1, incomplete_slots, ..status })
+            }
+            _ => message,
+        })
+    }));
+}
+
+/// Returns whether a record replaces a running validator while the successor of another is down, and
+/// validator `n` lacks a shard of `missing_slots[n]`.
+fn is_replaced_in_handover(validator_count: ValIndex, missing_slots: &[Slot]) -> bool {
+    let mut is_replaced = false;
+    run_with_validators(validator_count, async |cluster, mut operator| {
+        certify_small(cluster, 0).await;
+        let [first, second] = [validator_count - 2, validator_count - 1];
+        let successor = start_successor(cluster, &mut operator.state, first).await;
+        cluster.kill([successor]);
+        run_authority_each_epoch(cluster, &operator, 1).await;
+        start_successor(cluster, &mut operator.state, second).await;
+        (0..)
+            .zip(missing_slots)
+            .for_each(|(host, &slot)| report_missing_shard(cluster, host, slot));
+        run_authority_each_epoch(cluster, &operator, 3).await;
+        let actual = &cluster.schedule.get_last_record().roster.validators;
+        let has_successor = |index: usize| actual[index] == operator.state.validators[index];
+        assert!(has_successor(first.into()));
+        is_replaced = has_successor(second.into());
+    });
+    is_replaced
+}
+
 #[test]
 fn refilling_validator_does_not_count_towards_a_complete_quorum() {
-    run_with_validators(9, async |cluster, mut operator| {
-        certify_small(cluster, 0).await;
-        let successor = start_successor(cluster, &mut operator.state, 7).await;
-        start_successor(cluster, &mut operator.state, 8).await;
-        cluster.wipe_disk(0);
-        cluster.restart([0]).await;
-        cluster.get_host(0).behavior.lock().rewrite = Some(Box::new(|context, message| {
-            if context.kind != kind::GET_CUSTODY_STATUS || context.is_initiator {
-                return Some(message);
-            }
-            let status = codec::decode(&message).unwrap();
-            Some(codec::encode(&CustodyStatus { missing_shard_count: 1, ..status }))
-        }));
-        cluster.kill([successor]);
-        run_authority_each_epoch(cluster, &operator, 3).await;
-        let validators = &cluster.schedule.get_last_record().roster.validators;
-        assert_eq!(validators[7], operator.state.validators[7]);
-        assert_ne!(validators[8], operator.state.validators[8]);
-    });
+    assert!(!is_replaced_in_handover(9, &[1]));
+}
+
+#[test]
+fn replacement_is_deferred_by_the_holders_of_one_slot_and_not_by_incomplete_validators() {
+    // The quorum is 9, and 10 validators stay.
+    assert!(is_replaced_in_handover(12, &[1, 2, 3, 4, 5, 6]));
+    assert!(!is_replaced_in_handover(12, &[1, 1]));
 }
 
 #[test]

@@ -6,7 +6,10 @@ use std::time::Duration;
 
 use coreguard_client::SubmitOptions;
 use coreguard_network::Incoming;
-use coreguard_protocol::{CoreIndex, Reason, Refusal, ValIndex, codec, messages::kind};
+use coreguard_protocol::{
+    CoreIndex, Reason, Refusal, ValIndex, codec,
+    messages::{RepairBacklog, kind},
+};
 use coreguard_simulation::{Cluster, ClusterConfig};
 use tokio::time::{sleep, timeout};
 
@@ -47,6 +50,35 @@ fn lost_disks_lower_the_holder_count() {
         cluster.restart(0..3).await;
         cluster.wait_slots(30).await;
         assert_eq!(sample_counts(cluster).await, [2]);
+    });
+}
+
+#[test]
+fn package_with_the_fewest_holders_is_found_among_complete_ones() {
+    run_with(ClusterConfig::new(1, 12), async |cluster| {
+        certify_series(cluster, 10).await;
+        let stopped = list_non_guarantors(cluster, 0)[..3].to_vec();
+        cluster.kill(stopped.clone());
+        let missed = certify_small(cluster, 0).await;
+        cluster.wait_slots(60).await;
+        // The client reaches them, but they reach no holder.
+        cluster.isolate(&stopped);
+        cluster.restart(stopped.clone()).await;
+        assert_eq!(sample_counts(cluster).await, [12]);
+        let client = cluster.create_client();
+        let status = client.fetch_network_status().await.unwrap();
+        let (guarantee, holder_count) = client.find_weakest_package(&status).await.unwrap();
+        assert_eq!((guarantee.package_hash(), holder_count), (missed.signed.hash(), 9));
+
+        cluster.isolate(&[]);
+        cluster.wait_slots(60).await;
+        let status = client.fetch_network_status().await.unwrap();
+        let backlog = RepairBacklog::new(status.repair_statuses.iter().flatten());
+        assert_eq!(
+            (backlog.missing_shard_count, backlog.remaining_time),
+            (0, Some(Duration::ZERO))
+        );
+        assert!(client.find_weakest_package(&status).await.is_none());
     });
 }
 
