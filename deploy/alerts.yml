@@ -21,7 +21,8 @@ groups:
         annotations:
           summary: More than half of the margin above the quorum is gone. Run coreguard status.
       - alert: CoreguardScheduleEnding
-        expr: coreguard_schedule_remaining_seconds < 3600
+        # A validator whose clock is ahead is syncing, and its remaining time is wrong.
+        expr: coreguard_schedule_remaining_seconds < 3600 and coreguard_syncing == 0
         for: 5m
         labels: { severity: critical }
         annotations:
@@ -71,12 +72,30 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: Damaged records are not being repaired. Check the disk.
-      - alert: CoreguardRepairBehind
-        expr: coreguard_missing_shards > 0 or coreguard_unsynced_slots > 0
+      - alert: CoreguardFewHolders
+        expr: coreguard_fewest_holders < coreguard_quorum_validators
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: A package has fewer reachable holders than a quorum. Stop maintenance, and run coreguard status.
+      - alert: CoreguardDataAtRisk
+        expr: coreguard_fewest_holders < (coreguard_quorum_validators + coreguard_recovery_threshold) / 2
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: A package has lost over half of its margin of holders. Start stopped validators, and bring old disks back.
+      - alert: CoreguardRepairSlow
+        expr: coreguard_repair_remaining_seconds > 3600
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: At the current rate, this validator lacks shards for over an hour more. Consider a higher repair_mbit.
+      - alert: CoreguardRepairStalled
+        expr: (coreguard_missing_shards > 0 or coreguard_unsynced_slots > 0) unless coreguard_repair_remaining_seconds
         for: 1h
         labels: { severity: warning }
         annotations:
-          summary: Backfill, handover or repair has run for an hour. Consider a higher repair_mbit.
+          summary: This validator is incomplete, and has restored no shard for an hour. Run coreguard status.
       - alert: CoreguardTicketsFailing
         expr: increase(coreguard_failed_tickets_total[2h]) > 0
         labels: { severity: warning }

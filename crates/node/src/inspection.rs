@@ -4,9 +4,9 @@ use std::{ops::Range, sync::Arc};
 
 use coreguard_protocol::{
     CoreIndex, PeerDetails, Refusal, Slot, VerifiedGuarantee,
-    messages::{CustodyStatus, GuaranteeKey, ListPosition, ListRequest, NodeStatus},
+    messages::{GuaranteeKey, ListPosition, ListRequest},
 };
-use coreguard_request::methods::{CheckShards, GetCustodyStatus, GetNodeStatus};
+use coreguard_request::methods::{Method, ReplyOf, RequestOf};
 use coreguard_runtime::{Clock, Pool, run_blocking};
 
 use crate::{
@@ -62,26 +62,32 @@ impl Node {
         run_blocking(Pool::Short, list).await.map_err(|error| error.0)
     }
 
-    /// Returns what `peer` says about its clock, or `None` if it does not answer. Must be called
-    /// inside the node's runtime.
-    pub async fn fetch_peer_status(&self, peer: &PeerDetails) -> Option<NodeStatus> {
-        let peers = Peers { chain: self.server.chain.clone(), endpoint: self.endpoint.clone() };
-        peers.call::<GetNodeStatus>(peer, &()).await.ok()
+    /// Returns the first page of the stored guarantees that are anchored in `anchor_slots`.
+    pub async fn list_stored_positions(
+        &self,
+        anchor_slots: Range<Slot>,
+    ) -> Result<Vec<ListPosition>, Refusal> {
+        let catalog = self.server.custody.catalog.clone();
+        let Range { start: first_slot, end: end_slot } = anchor_slots;
+        let request = ListRequest { first_slot, end_slot, core: None, after: None };
+        run_blocking(Pool::Short, move || catalog.list(request)).await.map_err(|error| error.0)
     }
 
-    /// Returns what `peer` says about its disk, and whether it holds its shard of each of
-    /// `positions`, or `None` if it does not answer. Must be called inside the node's runtime.
-    pub async fn fetch_peer_custody(
+    /// Returns whether this validator holds its shard of each of `positions`.
+    pub async fn check_shards(&self, positions: Vec<ListPosition>) -> Result<Vec<bool>, Refusal> {
+        let seals = self.server.custody.seals.clone();
+        let check = move || seals.check_shards(&positions);
+        run_blocking(Pool::Short, check).await.map_err(|error| error.0)
+    }
+
+    /// Returns the reply of `peer`, or `None` if it refuses or does not answer. Must be called inside
+    /// the node's runtime.
+    pub async fn call_peer<M: Method>(
         &self,
         peer: &PeerDetails,
-        positions: &Vec<ListPosition>,
-    ) -> Option<(CustodyStatus, Vec<bool>)> {
+        request: &RequestOf<M>,
+    ) -> Option<ReplyOf<M>> {
         let peers = Peers { chain: self.server.chain.clone(), endpoint: self.endpoint.clone() };
-        let status = peers.call::<GetCustodyStatus>(peer, &()).await.ok()?;
-        if positions.is_empty() {
-            return Some((status, Vec::new()));
-        }
-        // A failing disk may refuse reads too, which must not hide `status`.
-        Some((status, peers.call::<CheckShards>(peer, positions).await.unwrap_or_default()))
+        peers.call::<M>(peer, request).await.ok()
     }
 }

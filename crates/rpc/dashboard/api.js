@@ -1,7 +1,7 @@
 // The JSON-RPC methods that the page calls, and the types of their results.
 
 /**
- * @typedef {"expired" | "certified" | "untimed" | "running" | "guaranteed" | "no_shard" | "late" | "failed" | "no_quorum"} PackageState
+ * @typedef {"expired" | "expired_unknown" | "expired_without_quorum" | "certified" | "untimed" | "running" | "guaranteed" | "no_shard" | "late" | "failed" | "no_quorum"} PackageState
  * @typedef {PackageState | "stalled" | "unknown" | "empty"} CellState
  * @typedef {CellState | "healthy" | "error"} Tone
  * @typedef {{ core: number, faulty_guarantors: number[], resume_slot: number | null }} Stall
@@ -38,7 +38,7 @@
  *
  * @typedef {object} Health
  * @property {number} slot
- * @property {"healthy" | "degraded" | "unknown" | "no_quorum" | "no_schedule"} verdict
+ * @property {"healthy" | "overloaded" | "degraded" | "unknown" | "no_quorum" | "no_schedule" | "unknown_schedule" | "wrong_clock"} verdict
  * @property {number} working_count
  * @property {number[]} unreachable
  * @property {number[]} failing_disks
@@ -47,6 +47,21 @@
  * @property {number[]} silent
  * @property {number | null} checked_slot
  * @property {Stall[]} stalls
+ *
+ * @typedef {object} Overload Each count is from a guarantor's start.
+ * @property {number} core
+ * @property {boolean} is_recent
+ * @property {number} waiting_count
+ * @property {number} cancelled_count
+ * @property {number} overloaded_count
+ * @property {number} rate_limited_count
+ *
+ * @typedef {object} Repair
+ * @property {number} checked_slot
+ * @property {number | null} fewest_holders
+ * @property {number} missing_shard_count
+ * @property {number} missing_bytes
+ * @property {number | null} remaining_ms
  *
  * @typedef {object} Dashboard
  * @property {string} network_id
@@ -57,6 +72,9 @@
  * @property {number | null} validator_index
  * @property {string | null} readiness_error
  * @property {Health} health
+ * @property {Overload[]} overloads
+ * @property {Repair | null} repair
+ * @property {number} recovery_threshold
  * @property {number} start_slot
  * @property {number} schedule_end_slot
  * @property {number} unsynced_slot_count
@@ -80,20 +98,21 @@
  * @typedef {object} Package
  * @property {string} package_hash
  * @property {PackageState} state
- * @property {number} expiry_slot
  * @property {{ slot: number, signers: number[], bundle_len: number } | null} guarantee
  * @property {boolean} has_shard
  * @property {{ arrival_ms: number, is_late: boolean, is_backfilled: boolean } | null} arrival
  * @property {{ checked_slot: number, holder_count: number, denial_count: number } | null} holders
+ * @property {number | null} first_admission_ms
  * @property {number | null} quorum_ms
  * @property {boolean} has_missed_quorum
  * @property {Peer[]} guarantors
- * @property {Timeline | null} timeline
+ * @property {Timeline[]} timelines Oldest first.
  *
  * @typedef {object} CellDetails
  * @property {number} core
  * @property {number} slot
  * @property {CellState} state
+ * @property {number} expiry_slot
  * @property {Health | null} outage
  * @property {Peer[]} guarantors
  * @property {Package[]} packages

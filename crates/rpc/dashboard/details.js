@@ -15,11 +15,12 @@ import {
   STATE_LABELS,
   setContent,
 } from "./elements.js";
-import { describeOutage } from "./health.js";
+import { describeOutage, describeOverload } from "./health.js";
 
-/** @typedef {{ label: string, start: number, end: number }} Stage Times count from the slot's start. */
-
-const WAITING_LABEL = "Before admission";
+/**
+ * Times count from the slot's start. A `range` is a wait, and not a stage of this guarantor's work.
+ * @typedef {{ label: string, start: number, end: number, kind?: "range" }} Stage
+ */
 
 /**
  * The validator decides each state. This module only describes the evidence for it.
@@ -30,7 +31,15 @@ export function renderDetails(dashboard, hash) {
   const { details, slots, quorum } = dashboard;
   const { core, slot, outage } = details;
   const packages = details.packages.filter((entry) => !hash || formatHash(entry.package_hash) === hash);
-  if (hash && packages.length === 0) return setContent("details", createNote("Loading…"));
+  if (hash && packages.length === 0) {
+    const reason =
+      dashboard.slot >= details.expiry_slot ? ` Its retention ended at slot ${details.expiry_slot}.` : "";
+    return setContent(
+      "details",
+      createVerdict(["unknown", `This validator no longer has ${hash}.${reason}`]),
+    );
+  }
+  const overload = dashboard.overloads.find((entry) => entry.core === core);
   const notes = [
     dashboard.slot - slot >= slots.length && `This slot is older than the grid’s ${slots.length} slots.`,
     details.packages.length > 1 && `The cell has ${details.packages.length} packages.`,
@@ -48,6 +57,7 @@ export function renderDetails(dashboard, hash) {
           ...outageNotes,
           ...createGuarantors(dashboard, details.guarantors, []),
         ]),
+    ...(overload ? [createElement("p", {}, createNote(`Core ${core}. ${describeOverload(overload)}`))] : []),
   );
 }
 
@@ -66,7 +76,8 @@ function describeEmptyCell({ details: { state, slot, guarantors }, slot: current
  * @param {HTMLElement[]} outageNotes
  */
 function createPackage(dashboard, entry, outageNotes) {
-  const { package_hash, state, guarantee, timeline, guarantors } = entry;
+  const { package_hash, state, guarantee, guarantors } = entry;
+  const [timeline] = entry.timelines;
   const facts = [
     guarantee && formatBytes(guarantee.bundle_len),
     timeline && (timeline.is_lead ? "lead" : "co-guarantor"),
@@ -82,7 +93,7 @@ function createPackage(dashboard, entry, outageNotes) {
     ),
     createVerdict([state, sentences.filter(Boolean).join(" ")]),
     ...(isAffected ? outageNotes : []),
-    ...(timeline ? [createWaterfall(timeline, dashboard.parameters.slot_ms)] : []),
+    ...(timeline ? [createWaterfall(listStages(dashboard, entry), dashboard.parameters.slot_ms)] : []),
     ...createGuarantors(dashboard, guarantors, guarantee?.signers ?? []),
   ];
 }
@@ -92,12 +103,18 @@ function createPackage(dashboard, entry, outageNotes) {
  * @param {Package} entry
  */
 function describeEvidence(dashboard, entry) {
-  const { state, expiry_slot, guarantee, timeline } = entry;
-  if (state === "expired")
-    return [`Its retention ended at slot ${expiry_slot}, so validators delete its shards.`];
+  const { state, guarantee } = entry;
+  const timeline = entry.timelines.at(-1);
+  if (state.startsWith("expired"))
+    return [
+      `Its retention ended at slot ${dashboard.details.expiry_slot}, so validators delete its shards.`,
+      state === "expired" && "It had a quorum.",
+      state === "expired_unknown" && "This validator did not see whether it was certified.",
+      state === "expired_without_quorum" && "It had no quorum when this validator last checked.",
+    ];
   return [
     describeQuorum(dashboard, entry),
-    state === "late" && !dashboard.details.outage && describeDelay(entry),
+    state === "late" && !dashboard.details.outage && describeDelay(dashboard, entry),
     guarantee && describeStorage(entry),
     timeline?.failure && `This guarantor’s attempt: ${timeline.failure.message}.`,
   ];
@@ -120,11 +137,14 @@ function describeQuorum({ quorum, parameters }, { state, guarantee, holders, quo
     : rest;
 }
 
-/** @param {Package} entry */
-function describeDelay({ timeline, has_missed_quorum }) {
-  const stages = timeline ? listStages(timeline) : [];
+/**
+ * @param {Dashboard} dashboard
+ * @param {Package} entry
+ */
+function describeDelay(dashboard, entry) {
+  const stages = listStages(dashboard, entry);
   const quorumIndex = stages.findIndex(({ label }) => label === STAGE_LABELS.assured);
-  if (quorumIndex < 0) return has_missed_quorum && "It had no quorum when its slot ended.";
+  if (quorumIndex < 0) return entry.has_missed_quorum && "It had no quorum when its slot ended.";
   const { label, start, end } = stages
     .slice(0, quorumIndex + 1)
     .reduce((left, right) => (right.end - right.start > left.end - left.start ? right : left));
@@ -142,35 +162,56 @@ function describeStorage({ arrival, has_shard }) {
 }
 
 /**
- * @param {Timeline} timeline
+ * Returns the stages of the first attempt that reached a quorum, or else of the last one. Each
+ * earlier attempt is one stage, until the next admission.
+ * @param {Dashboard} dashboard
+ * @param {Package} entry
  * @returns {Stage[]}
  */
-function listStages({ admission_ms, milestones }) {
+function listStages({ details, start_slot }, { timelines, first_admission_ms }) {
+  const timeline = timelines.find(hasQuorum) ?? timelines.at(-1);
+  if (!timeline) return [];
+  const { admission_ms, milestones } = timeline;
+  const attempts = timelines.slice(0, timelines.indexOf(timeline) + 1);
+  // The validator keeps the first admission for longer than its timeline.
+  const times = [
+    ...new Set([first_admission_ms ?? admission_ms, ...attempts.map((each) => each.admission_ms)]),
+  ];
+  // An earlier process may have admitted it.
+  const firstLabel = start_slot > details.slot ? "Before admission by this process" : "Before admission";
+  /** @type {Stage[]} */
+  const waits = times.map((end, index) => ({
+    label: index === 0 ? firstLabel : `Attempt ${index}, without a quorum`,
+    start: times[index - 1] ?? 0,
+    end,
+    kind: "range",
+  }));
   const stages = milestones.map(([milestone, elapsedMs], index) => ({
     label: STAGE_LABELS[milestone],
     start: admission_ms + (milestones[index - 1]?.[1] ?? 0),
     end: admission_ms + elapsedMs,
   }));
-  return [{ label: WAITING_LABEL, start: 0, end: admission_ms }, ...stages];
+  return [...waits, ...stages];
+}
+
+/** @param {Timeline} timeline */
+function hasQuorum({ milestones }) {
+  return milestones.some(([milestone]) => milestone === "assured");
 }
 
 /**
- * @param {Timeline} timeline
+ * @param {Stage[]} stages
  * @param {number} slotMs
  */
-function createWaterfall(timeline, slotMs) {
-  const stages = listStages(timeline);
+function createWaterfall(stages, slotMs) {
   const axisEnd = stages[stages.length - 1].end;
   /** @type {{ start: number, end: number, kind: "marker" }[]} */
   const markers = axisEnd > slotMs ? [{ start: slotMs, end: slotMs, kind: "marker" }] : [];
-  const rows = stages.map(({ label, start, end }) => {
-    const kind = label === WAITING_LABEL ? "range" : undefined;
-    return [
-      label,
-      createTrack(end > slotMs ? "late" : "healthy", axisEnd, { start, end, kind }, ...markers),
-      formatDuration(end - start),
-    ];
-  });
+  const rows = stages.map(({ label, start, end, kind }) => [
+    label,
+    createTrack(end > slotMs ? "late" : "healthy", axisEnd, { start, end, kind }, ...markers),
+    formatDuration(end - start),
+  ]);
   return createTable(
     ["Stage", `From the slot’s start${markers.length > 0 ? "; the line is its end" : ""}`, "Duration"],
     rows,

@@ -16,6 +16,8 @@ export const STATE_LABELS = {
   no_quorum: "No quorum",
   failed: "Failed here",
   expired: "Expired",
+  expired_unknown: "Expired, quorum unknown",
+  expired_without_quorum: "Expired without a quorum",
   stalled: "Stalled",
   unknown: "Unknown",
   empty: "No package",
@@ -156,7 +158,8 @@ export function formatDuration(ms) {
   if (ms === null) return "–";
   if (ms < 1000) return `${ms.toFixed(ms < 10 ? 1 : 0)} ms`;
   if (ms < 120_000) return `${(ms / 1000).toFixed(ms < 10_000 ? 2 : 0)} s`;
-  return ms < 7_200_000 ? `${Math.round(ms / 60_000)} min` : `${Math.round(ms / 3_600_000)} h`;
+  if (ms < 7_200_000) return `${Math.round(ms / 60_000)} min`;
+  return ms < 172_800_000 ? `${Math.round(ms / 3_600_000)} h` : `${Math.round(ms / 86_400_000)} days`;
 }
 
 /** @param {number} byteCount */

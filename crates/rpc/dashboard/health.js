@@ -1,15 +1,20 @@
 // The validator's verdict on the network, in words.
 
-/** @import { Dashboard, Health, Stall, Tone } from "./api.js" */
-import { createVerdict, formatIndices } from "./elements.js";
+/** @import { Dashboard, Health, Overload, Stall, Tone } from "./api.js" */
+import { createVerdict, formatCount, formatIndices } from "./elements.js";
+
+const MAX_OVERLOAD_COUNT = 4;
 
 /** @type {Record<Health["verdict"], [Tone, string]>} */
 export const VERDICT_LABELS = {
   healthy: ["healthy", "Healthy"],
+  overloaded: ["late", "Overloaded"],
   degraded: ["late", "Degraded"],
   unknown: ["unknown", "Unknown"],
   no_quorum: ["error", "No quorum"],
   no_schedule: ["error", "No schedule"],
+  unknown_schedule: ["unknown", "Unknown"],
+  wrong_clock: ["error", "Wrong clock"],
 };
 
 /**
@@ -21,14 +26,23 @@ export function isOutage({ verdict }) {
 }
 
 /**
- * Returns the verdict with its cause, and the stalled cores. A healthy network has neither.
+ * Returns whether the validator's slot, and all that follows from it, may not be the network's.
+ * @param {Health} health
+ */
+export function isSlotUnconfirmed({ verdict }) {
+  return verdict === "wrong_clock" || verdict === "unknown_schedule";
+}
+
+/**
+ * Returns the verdict with its cause, and the stalled and overloaded cores. A healthy network has none.
  * @param {Dashboard} dashboard
  */
-export function createHealth({ health, quorum }) {
-  if (health.verdict === "healthy") return [];
+export function createHealth({ health, quorum, overloads }) {
+  const overloadVerdicts = createOverloads(overloads.filter(({ is_recent }) => is_recent));
+  if (health.verdict === "healthy" || health.verdict === "overloaded") return overloadVerdicts;
   const verdict = createVerdict([VERDICT_LABELS[health.verdict][0], describeHealth(health, quorum)]);
   // Without a quorum, no rotation resumes a core.
-  return isOutage(health) ? [verdict] : [verdict, ...health.stalls.map(createStall)];
+  return isOutage(health) ? [verdict] : [verdict, ...health.stalls.map(createStall), ...overloadVerdicts];
 }
 
 /**
@@ -53,6 +67,10 @@ function describeHealth(
   quorum,
 ) {
   if (verdict === "no_schedule") return "No schedule: no record covers this slot. Check the authority.";
+  if (verdict === "unknown_schedule")
+    return "Unknown. This validator has no schedule record for the slot of its clock, and too few peers confirm that the schedule has ended. Check its clock and its connections.";
+  if (verdict === "wrong_clock")
+    return "Wrong clock. This validator’s clock is ahead of its peers’ confirmed clocks, so its slot is not the network’s. Correct its clock.";
   /** @type {[string, number[]][]} */
   const lists = [
     ["Unreachable from here", unreachable],
@@ -68,6 +86,29 @@ function describeHealth(
     );
   const summary = `Working validators: ${working_count}, and a certificate needs ${quorum}.`;
   return `${VERDICT_LABELS[verdict][1]}. ${summary}${causes.join("")}`;
+}
+
+/** @param {Overload[]} overloads */
+function createOverloads(overloads) {
+  const texts = overloads
+    .slice(0, MAX_OVERLOAD_COUNT)
+    .map((overload) => `Core ${overload.core} is overloaded. ${describeOverload(overload)}`);
+  const otherCores = overloads.slice(MAX_OVERLOAD_COUNT).map(({ core }) => core);
+  if (otherCores.length > 0) texts.push(`Other overloaded cores: ${formatIndices(otherCores)}.`);
+  return texts.map((text) => createVerdict(["late", text]));
+}
+
+/** @param {Overload} overload */
+export function describeOverload({ waiting_count, cancelled_count, overloaded_count, rate_limited_count }) {
+  /** @type {[number, string][]} */
+  const counts = [
+    [rate_limited_count, "refused as RateLimited, above the admission rate or a quota"],
+    [overloaded_count, "refused as Overloaded, for lack of CPU time or memory"],
+    [cancelled_count, "cancelled after admission"],
+  ];
+  const facts = counts.filter(([count]) => count > 0).map(([count, text]) => `${formatCount(count)} ${text}`);
+  const waiting = waiting_count > 0 ? ` Waiting now: ${formatCount(waiting_count)}.` : "";
+  return `Submissions since its guarantors started: ${facts.join("; ")}.${waiting}`;
 }
 
 /** @param {Stall} stall */

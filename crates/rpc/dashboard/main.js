@@ -9,6 +9,9 @@ import { renderPanels } from "./panels.js";
 import { SearchForm } from "./search.js";
 
 const POLL_INTERVAL_MS = 1000;
+/** Data counts as old this long after its request. One poll then has a second for its answer. */
+const MAX_AGE_MS = 2000;
+const AGE_CHECK_INTERVAL_MS = 100;
 
 /**
  * Until the operator selects a cell, the validator selects the newest problem.
@@ -17,6 +20,15 @@ const POLL_INTERVAL_MS = 1000;
 let chosenPosition;
 /** @type {Dashboard | undefined} */
 let dashboard;
+/** When `dashboard` was requested, by the wall clock, which also advances while the computer sleeps. */
+let requestTimeMs = Date.now();
+/**
+ * The lookup that had ended before that request.
+ * @type {SearchForm["lookup"]}
+ */
+let answeredLookup;
+/** @type {string | undefined} */
+let callError;
 /** Ends the wait between two polls. */
 let wakePoll = () => {};
 
@@ -52,30 +64,33 @@ function renderSelection() {
   const { message, hash } = search.lookup ?? {};
   setContent("details-title", message ? "Lookup" : `Core ${core}, slot ${slot}`);
   if (message) setContent("details", createNote(message));
-  else if (core !== details.core || slot !== details.slot) setContent("details", createNote("Loading…"));
+  else if (core !== details.core || slot !== details.slot || (hash && search.lookup !== answeredLookup))
+    setContent("details", createNote("Loading…"));
   else renderDetails(dashboard, hash);
 }
 
-/**
- * @param {string | null} message
- * @param {boolean} isStale
- */
-function renderBanner(message, isStale) {
+function renderBanner() {
+  const isOld = Math.abs(Date.now() - requestTimeMs) > MAX_AGE_MS;
+  const isStale = isOld || callError !== undefined;
+  const message = isStale
+    ? `No current data from the validator: ${callError ? `${callError}. Retrying` : "waiting for its answer"}.`
+    : (dashboard?.readiness_error && `Not ready: ${dashboard.readiness_error}.`) || null;
   setContent("banner", message ?? "");
   getElement("banner").hidden = message === null;
   document.querySelector("main")?.classList.toggle("stale", isStale);
 }
 
 async function refreshPage() {
+  const [timeMs, lookup] = [Date.now(), search.lookup];
   try {
     dashboard = await fetchDashboard(chosenPosition);
-    renderBanner(dashboard.readiness_error && `Not ready: ${dashboard.readiness_error}.`, false);
+    [requestTimeMs, answeredLookup, callError] = [timeMs, lookup, undefined];
     renderSelection();
     search.revealResult();
   } catch (error) {
-    const { message } = /** @type {Error} */ (error);
-    renderBanner(`No current data from the validator: ${message}. Retrying.`, true);
+    callError = /** @type {Error} */ (error).message;
   }
+  renderBanner();
 }
 
 getElement("problems").addEventListener("click", ({ target }) => {
@@ -83,15 +98,20 @@ getElement("problems").addEventListener("click", ({ target }) => {
   if (data) selectCell({ core: Number(data.core), slot: Number(data.slot) });
 });
 window.addEventListener("hashchange", selectFromUrl);
+document.addEventListener("visibilitychange", () => {
+  renderBanner();
+  wakePoll();
+});
+setInterval(renderBanner, AGE_CHECK_INTERVAL_MS);
 selectFromUrl();
 
 // One request runs at a time, so a burst of key presses costs two.
 for (;;) {
-  const requestedPosition = chosenPosition;
+  const [requestedPosition, startTime] = [chosenPosition, performance.now()];
   if (!document.hidden) await refreshPage();
   if (requestedPosition !== chosenPosition) continue;
   await new Promise((resolve) => {
     wakePoll = () => resolve(undefined);
-    setTimeout(resolve, POLL_INTERVAL_MS);
+    setTimeout(resolve, startTime + POLL_INTERVAL_MS - performance.now());
   });
 }

@@ -12,11 +12,12 @@ import {
   formatCount,
   formatDuration,
   formatHash,
+  formatIndices,
   STAGE_LABELS,
   STATE_LABELS,
   setContent,
 } from "./elements.js";
-import { createHealth, isOutage, VERDICT_LABELS } from "./health.js";
+import { createHealth, isOutage, isSlotUnconfirmed, VERDICT_LABELS } from "./health.js";
 
 const MAX_PROBLEM_COUNT = 12;
 const LOW_DISK_RATIO = 0.1;
@@ -54,13 +55,13 @@ export function renderPanels(dashboard, selection) {
   );
   setContent(
     "legend",
-    ...Object.entries(STATE_LABELS).map(([tone, text]) =>
-      createLabel(/** @type {Tone} */ (tone), text, "li"),
-    ),
+    .../** @type {[CellState, string][]} */ (Object.entries(STATE_LABELS))
+      .filter(([state]) => !state.startsWith("expired") || listCells(dashboard, [state]).length > 0)
+      .map(([state, text]) => createLabel(state, text, "li")),
   );
   setContent("tiles", ...createTiles(dashboard));
   setContent("health", ...createHealth(dashboard));
-  setContent("problems", ...createProblems(dashboard, selection));
+  setContent("problems", ...createProblems(dashboard, selection), ...createRefusals(dashboard));
   setContent("stages", createStages(dashboard));
   setContent("peers", ...createPeers(dashboard));
   setContent("tickets", ...createTickets(dashboard));
@@ -95,10 +96,47 @@ function createOnTimeTile(dashboard) {
   const note = `${formatCount(onTimeCount)} of ${formatCount(cellCount)} cells · ${formatCount(unknownCount)} more unknown`;
   // Earlier slots must not hide that nothing is certified now.
   if (isOutage(dashboard.health)) return createTile(title, "error", "Halted", note);
-  if (cellCount === 0 || dashboard.health.verdict === "unknown")
+  if (cellCount === 0 || VERDICT_LABELS[dashboard.health.verdict][0] === "unknown")
     return createTile(title, "unknown", "–", note);
   const tone = chooseTone(dashboard.health.stalls.length > 0, onTimeCount < cellCount);
   return createTile(title, tone, `${Math.floor((1000 * onTimeCount) / cellCount) / 10}%`, note);
+}
+
+/** @param {Dashboard} dashboard */
+function createHoldersTile({ repair, parameters, quorum, recovery_threshold }) {
+  const [title, count] = ["Fewest reachable holders of a package", repair?.fewest_holders ?? null];
+  const note = `A read needs ${formatCount(recovery_threshold)}${repair ? ` · slot ${repair.checked_slot}` : ""}`;
+  if (count === null) return createTile(title, "unknown", "–", note);
+  const tone = chooseTone(count < quorum, count < parameters.validator_count);
+  return createTile(title, tone, `${formatCount(count)} of ${formatCount(parameters.validator_count)}`, note);
+}
+
+/** @param {Dashboard} dashboard */
+function createRepairTile({ repair }) {
+  const title = "Repair backlog of reachable validators";
+  if (!repair) return createTile(title, "unknown", "–", "No answers yet");
+  const { missing_shard_count: count, missing_bytes, remaining_ms } = repair;
+  if (count === 0)
+    return remaining_ms === null
+      ? createTile(title, "unknown", "None found yet", "Some have slots left to sync")
+      : createTile(title, "healthy", "None", "They have all recoverable shards");
+  const facts = [
+    missing_bytes > 0 && formatBytes(missing_bytes),
+    remaining_ms === null
+      ? "time unknown: one has no progress or is syncing"
+      : `repaired in ${formatDuration(remaining_ms)}`,
+  ];
+  const value = `${count.toLocaleString("en-US", { notation: "compact", maximumSignificantDigits: 3 })} shard${count > 1 ? "s" : ""}`;
+  return createTile(title, "late", value, facts.filter(Boolean).join(" · "));
+}
+
+/** @param {Dashboard} dashboard */
+function createScheduleTile({ health, parameters, schedule_end_slot, slot }) {
+  const [remainingSlots, note] = [schedule_end_slot - slot, `at slot ${schedule_end_slot}`];
+  if (isSlotUnconfirmed(health)) return createTile("Schedule ends in", "unknown", "–", note);
+  if (remainingSlots <= 0) return createTile("Schedule", "error", "Ended", note);
+  const tone = chooseTone(false, remainingSlots < parameters.epoch_slots);
+  return createTile("Schedule ends in", tone, formatDuration(remainingSlots * parameters.slot_ms), note);
 }
 
 /** @param {Dashboard} dashboard */
@@ -106,16 +144,19 @@ function createTiles(dashboard) {
   const { parameters, quorum, disk, health, unsynced_slot_count, readiness_error } = dashboard;
   const checkNote = health.checked_slot === null ? "" : ` · slot ${health.checked_slot}`;
   const repairCount = dashboard.missing_shard_count + dashboard.damaged_record_count;
-  const remainingSlots = Math.max(0, dashboard.schedule_end_slot - dashboard.slot);
   return [
     createTile(
       "Network",
       ...VERDICT_LABELS[health.verdict],
-      health.verdict === "no_schedule"
-        ? "No validator is scheduled"
-        : `${formatCount(health.working_count)} of ${formatCount(parameters.validator_count)} work · quorum ${quorum}${checkNote}`,
+      isSlotUnconfirmed(health)
+        ? "Not visible from this validator"
+        : health.verdict === "no_schedule"
+          ? "No validator is scheduled"
+          : `${formatCount(health.working_count)} of ${formatCount(parameters.validator_count)} work · quorum ${quorum}${checkNote}`,
     ),
     createOnTimeTile(dashboard),
+    createHoldersTile(dashboard),
+    createRepairTile(dashboard),
     createTile(
       "This validator",
       chooseTone(readiness_error !== null, unsynced_slot_count > 0),
@@ -136,12 +177,7 @@ function createTiles(dashboard) {
           `of ${formatBytes(disk.total_bytes)}`,
         )
       : createTile("Free disk", "error", "–", "Cannot read data_directory"),
-    createTile(
-      remainingSlots === 0 ? "Schedule" : "Schedule ends in",
-      chooseTone(remainingSlots === 0, remainingSlots < parameters.epoch_slots),
-      remainingSlots === 0 ? "Ended" : formatDuration(remainingSlots * parameters.slot_ms),
-      `at slot ${dashboard.schedule_end_slot}`,
-    ),
+    createScheduleTile(dashboard),
   ];
 }
 
@@ -171,6 +207,18 @@ function createProblems(dashboard, selection) {
   return hiddenCount > 0
     ? [...buttons, createNote(`${formatCount(hiddenCount)} more are in the grid.`)]
     : buttons;
+}
+
+/**
+ * A refused package has no cell.
+ * @param {Dashboard} dashboard
+ */
+function createRefusals({ overloads }) {
+  const cores = formatIndices(overloads.map(({ core }) => core));
+  const note = createNote(
+    `Submissions were refused or cancelled on core${overloads.length > 1 ? "s" : ""} ${cores}. Select a cell for the counts.`,
+  );
+  return overloads.length > 0 ? [createElement("p", {}, note)] : [];
 }
 
 /**

@@ -13,10 +13,22 @@ import { createInterface } from "node:readline";
 import { setTimeout } from "node:timers/promises";
 import { promisify } from "node:util";
 
+/**
+ * @typedef {object} NetworkStatus
+ * @property {number} live_count
+ * @property {boolean} has_quorum
+ * @property {number | null} fewest_holders
+ * @property {number} missing_shard_count
+ * @property {number} missing_bytes
+ * @property {number | null} repair_remaining_secs
+ * @property {{ core: number, rate_limited_count: number | null }[]} overloaded_cores
+ */
+
 export const TIMEOUT_MS = 120_000;
 /** Longer than any test, so that each core keeps its guarantors. */
 const ROTATION_SLOTS = 380;
 const POLL_INTERVAL_MS = 200;
+const SMALL_FILE_LEN = 36;
 const binary = resolve(
   process.env.COREGUARD ?? join(import.meta.dirname, "../../../../target/debug/coreguard"),
 );
@@ -102,7 +114,7 @@ export class Devnet {
   /**
    * @param {number} index
    * @param {string} method
-   * @param {(number | undefined)[]} params
+   * @param {(number | string | object | undefined)[]} params
    */
   async callMethod(index, method, ...params) {
     const response = await fetch(this.getUrl(index), {
@@ -127,9 +139,18 @@ export class Devnet {
    * It reads the metrics, because a call for the dashboard would start a survey.
    * @param {number} index
    */
-  async fetchSlot(index) {
+  fetchSlot(index) {
+    return this.fetchMetric(index, "slot");
+  }
+
+  /**
+   * Returns `NaN` if the metric is absent.
+   * @param {number} index
+   * @param {string} name
+   */
+  async fetchMetric(index, name) {
     const metrics = await (await fetch(`${this.getUrl(index)}metrics`)).text();
-    return Number(/^coreguard_slot (\d+)/m.exec(metrics)?.[1]);
+    return Number(new RegExp(`^coreguard_${name} (\\d+)`, "m").exec(metrics)?.[1]);
   }
 
   /**
@@ -137,8 +158,8 @@ export class Devnet {
    * @param {number} core
    * @returns {Promise<{ package_hash: string, anchor_slot: number }>}
    */
-  async submitPackage(core) {
-    const args = this.#prepareSubmission(core).split(" ");
+  async submitPackage(core, { fileLen = SMALL_FILE_LEN } = {}) {
+    const args = this.#prepareSubmission(core, fileLen).split(" ");
     return JSON.parse((await promisify(execFile)(binary, args, { cwd: this.#directory })).stdout);
   }
 
@@ -151,11 +172,22 @@ export class Devnet {
   }
 
   /**
-   * Returns the output of `coreguard status`, or `undefined` if the command fails.
-   * @returns {Promise<{ live_count: number, has_quorum: boolean } | undefined>}
+   * Submits `count` files of `fileLen` bytes at once.
+   * @param {number} core
+   * @param {number} count
+   * @param {number} fileLen
    */
-  fetchStatus() {
-    const args = "--json status --network network.json --samples 0".split(" ");
+  startBurst(core, count, fileLen) {
+    const commands = Array.from({ length: count }, () => this.#prepareSubmission(core, fileLen));
+    for (const command of commands) this.#spawnCommand(command).stderr.resume();
+  }
+
+  /**
+   * Returns the output of `coreguard status`, or `undefined` if the command fails.
+   * @returns {Promise<NetworkStatus | undefined>}
+   */
+  fetchStatus({ sampleCount = 0 } = {}) {
+    const args = `--json status --network network.json --samples ${sampleCount}`.split(" ");
     return promisify(execFile)(binary, args, { cwd: this.#directory }).then(
       ({ stdout }) => JSON.parse(stdout),
       () => undefined,
@@ -165,6 +197,13 @@ export class Devnet {
   /** @param {number} index */
   pauseValidator(index) {
     this.#pauseProcess(this.#readPid(index));
+  }
+
+  /** @param {number} index */
+  resumeValidator(index) {
+    const pid = this.#readPid(index);
+    process.kill(pid, "SIGCONT");
+    this.#pausedPids.delete(pid);
   }
 
   /** The authority runs in the devnet's own process. */
@@ -231,11 +270,15 @@ export class Devnet {
   }
 
   /**
+   * Returns a function that restores the file.
    * @param {number} index
    * @param {string} text
    */
   appendConfig(index, text) {
-    appendFileSync(join(this.#directory, `validator-${index}/config.toml`), text);
+    const path = join(this.#directory, `validator-${index}/config.toml`);
+    const original = readFileSync(path);
+    appendFileSync(path, text);
+    return () => writeFileSync(path, original);
   }
 
   /** @param {number} index */
@@ -257,9 +300,9 @@ export class Devnet {
   }
 
   /** @param {number} core */
-  #prepareSubmission(core) {
+  #prepareSubmission(core, fileLen = SMALL_FILE_LEN) {
     const name = randomUUID();
-    writeFileSync(join(this.#directory, name), name);
+    writeFileSync(join(this.#directory, name), Buffer.alloc(fileLen, name));
     return `--json submit --network network.json --key builder.key --core ${core} --file ${name} --receipt ${name}.receipt`;
   }
 

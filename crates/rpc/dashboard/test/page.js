@@ -28,8 +28,9 @@ after(() => browser.close());
  * @param {TestContext} context
  * @param {string} url
  */
-export async function openPage(context, url) {
+export async function openPage(context, url, { hasFakeClock = false } = {}) {
   const page = await browser.newPage({ viewport: DESKTOP_VIEWPORT });
+  if (hasFakeClock) await page.clock.install();
   context.after(() => page.close());
   page.setDefaultTimeout(TIMEOUT_MS);
   /** @type {string[]} */

@@ -53,6 +53,8 @@ struct CellDetails {
     #[serde(flatten)]
     position: Position,
     state: CellState,
+    /// The first slot after the retention of its packages.
+    expiry_slot: Slot,
     /// The network's state, if it kept the core from getting a certificate.
     outage: Option<Health>,
     /// The group of the anchor slot. It is empty if the schedule has no such core or slot.
@@ -64,13 +66,12 @@ struct CellDetails {
 struct PackageDetails {
     package_hash: WorkPackageHash,
     state: PackageState,
-    /// The first slot after its retention.
-    expiry_slot: Slot,
     #[serde(flatten)]
     evidence: Evidence,
     /// The group that signed it or, without a guarantee, this validator's group.
     guarantors: Vec<Peer>,
-    timeline: Option<TimelineView>,
+    /// This guarantor's attempts, oldest first.
+    timelines: Vec<TimelineView>,
 }
 
 impl Backend {
@@ -127,7 +128,11 @@ impl Backend {
         let describe = |(hash, evidence)| self.describe_package(status, position, hash, evidence);
         let packages = packages.into_iter().map(describe).collect();
         let guarantors = self.list_guarantors(core, slot).unwrap_or_default();
-        Grid { slots, details: CellDetails { position, state, outage, guarantors, packages } }
+        let expiry_slot = self.parameters().get_expiry_slot(slot);
+        Grid {
+            slots,
+            details: CellDetails { position, state, expiry_slot, outage, guarantors, packages },
+        }
     }
 
     async fn load_stored(
@@ -190,10 +195,8 @@ impl Backend {
         // The clock of a syncing validator may be wrong.
         let is_expired =
             !status.is_syncing && status.slot >= self.parameters().get_expiry_slot(anchor_slot);
-        match evidence.guarantee {
-            Some(_) if is_expired => PackageState::Expired,
-            _ => evidence.derive_state(self.parameters()),
-        }
+        let state = evidence.derive_state(self.parameters());
+        if is_expired && evidence.guarantee.is_some() { state.to_expired() } else { state }
     }
 
     fn describe_package(
@@ -213,12 +216,11 @@ impl Backend {
         PackageDetails {
             package_hash,
             state: self.derive_package_state(status, slot, &evidence),
-            expiry_slot: self.parameters().get_expiry_slot(slot),
             evidence,
             guarantors: self
                 .list_guarantors(core, signing_slot.unwrap_or(slot))
                 .unwrap_or_default(),
-            timeline: self.list_timelines(package_hash).pop(),
+            timelines: self.list_timelines(package_hash),
         }
     }
 }

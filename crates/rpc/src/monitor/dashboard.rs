@@ -5,17 +5,22 @@ use std::{cmp::Reverse, collections::BTreeMap, net::SocketAddr, time::Duration};
 use coreguard_node::{Milestone, Timeline};
 use coreguard_protocol::{
     ChainView, CoreIndex, Epoch, EpochIndex, Parameters, Slot, ValIndex, WorkPackageHash,
+    messages::RepairBacklog,
 };
 use coreguard_runtime::{Pool, run_blocking};
 use coreguard_tickets::Timing;
 use jam_types::AnyHash;
 use parking_lot::MutexGuard;
 use serde::Serialize;
+use tokio::time::{Instant, timeout};
 
 use super::{
     cells::{Grid, Position},
     health::Health,
     history::{History, SLOT_COUNT, iterate_stages},
+    holders::NetworkRepair,
+    overload::Overload,
+    survey::{Survey, get_survey_interval},
 };
 use crate::{
     backend::Backend,
@@ -24,6 +29,10 @@ use crate::{
 };
 
 const SLOW_PEER_COUNT: usize = 8;
+/// An open page asks every second, so after a longer gap it was closed or hidden, or this process paused.
+const MAX_REQUEST_GAP: Duration = Duration::from_secs(2);
+/// How long the first request after such a gap waits for a new survey.
+const SURVEY_TIMEOUT: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Serialize)]
 pub struct Dashboard {
@@ -35,6 +44,9 @@ pub struct Dashboard {
     validator_index: Option<ValIndex>,
     readiness_error: Option<String>,
     health: Health,
+    overloads: Vec<Overload>,
+    repair: Option<Repair>,
+    recovery_threshold: usize,
     start_slot: Slot,
     schedule_end_slot: Slot,
     unsynced_slot_count: Slot,
@@ -48,6 +60,31 @@ pub struct Dashboard {
     /// Every faulty peer, and then the `SLOW_PEER_COUNT` slowest of the others.
     slowest_peers: Vec<Peer>,
     lottery: Option<Lottery>,
+}
+
+/// The state of repair at the validators that have answered.
+#[derive(Clone, Serialize)]
+struct Repair {
+    checked_slot: Slot,
+    fewest_holders: Option<usize>,
+    missing_shard_count: u64,
+    missing_bytes: u64,
+    remaining_ms: Option<f64>,
+}
+
+impl From<NetworkRepair> for Repair {
+    fn from(NetworkRepair { checked_slot, fewest_holders, backlog }: NetworkRepair) -> Self {
+        let RepairBacklog { missing_shard_count, missing_bytes, remaining_time } = backlog;
+        let remaining_ms = remaining_time.map(to_ms);
+        Self { checked_slot, fewest_holders, missing_shard_count, missing_bytes, remaining_ms }
+    }
+}
+
+/// A series of requests for the dashboard without a gap.
+#[derive(Clone, Copy)]
+pub struct Viewing {
+    start_instant: Instant,
+    last_request_instant: Instant,
 }
 
 #[derive(Clone, Copy, Serialize)]
@@ -98,11 +135,15 @@ enum Connection {
 
 impl Backend {
     pub async fn build_dashboard(&self, selection: Option<Position>) -> Dashboard {
-        self.monitor.survey_request.notify_one();
+        let survey = self.fetch_current_survey().await;
         let (disk, lottery) = (self.measure_disk().await, self.build_lottery().await);
         let (parameters, status) = (self.parameters(), self.node.get_status());
-        let health = Health::assess(&self.node, &status, &self.monitor.history.lock().survey);
-        self.monitor.update_history().record_health(health.clone());
+        let health = Health::assess(&self.node, &status, &survey);
+        if survey.slot.is_some() {
+            self.monitor.update_history().record_health(health.clone());
+        }
+        // With a wrong clock or after the schedule's end, no record covers `status.slot`.
+        let epoch = self.node.schedule().get_latest_epoch(parameters.get_epoch_index(status.slot));
         let grid = self.build_grid(&status, selection).await;
         Dashboard {
             network_id: self.node.schedule().network().id().into(),
@@ -110,8 +151,11 @@ impl Backend {
             quorum: parameters.quorum(),
             time_ms: self.node.get_clock().now().as_millis() as u64,
             slot: status.slot,
-            validator_index: status.validator_index,
+            validator_index: epoch.find_validator(&self.monitor.own_key),
             readiness_error: self.check_readiness(&status).err().map(|error| error.to_string()),
+            overloads: survey.overloads,
+            repair: survey.repair.map(Into::into),
+            recovery_threshold: parameters.recovery_threshold(),
             start_slot: self.monitor.start_slot,
             schedule_end_slot: parameters.get_epoch_start(status.sync.schedule_end_epoch),
             unsynced_slot_count: status.custody.unsynced_slot_count,
@@ -127,19 +171,46 @@ impl Backend {
         }
     }
 
+    /// Returns the last survey, or an empty one if that is older than those of an open page.
+    async fn fetch_current_survey(&self) -> Survey {
+        let (monitor, now) = (&self.monitor, Instant::now());
+        let start_instant = {
+            let mut viewing = monitor.viewing.lock();
+            let start_instant = viewing
+                .filter(|viewing| now - viewing.last_request_instant <= MAX_REQUEST_GAP)
+                .map_or(now, |viewing| viewing.start_instant);
+            *viewing = Some(Viewing { start_instant, last_request_instant: now });
+            start_instant
+        };
+        let interval = get_survey_interval(self.parameters().validator_count);
+        let get_current = || {
+            let survey = &monitor.history.lock().survey;
+            (survey.start_instant? + interval >= start_instant).then(|| survey.clone())
+        };
+        let survey_end = monitor.survey_end.notified();
+        monitor.survey_request.notify_one();
+        if get_current().is_none() {
+            let _ = timeout(SURVEY_TIMEOUT, survey_end).await;
+        }
+        get_current().unwrap_or_default()
+    }
+
     pub fn list_guarantors(&self, core: CoreIndex, slot: Slot) -> Result<Vec<Peer>, Error> {
         self.check_core(core)?;
         let epoch = self.node.schedule().get_epoch_at(slot).ok_or(Error::UnknownSlot(slot))?;
         Ok(self.list_peers(&epoch, epoch.get_guarantors(core, slot).into_iter().flatten()))
     }
 
-    /// Returns the finished and then the running timelines of a package.
+    /// Returns the finished and running timelines of a package, oldest first.
     pub fn list_timelines(&self, hash: WorkPackageHash) -> Vec<TimelineView> {
         let history = self.monitor.update_history();
         let running = self.list_running_timelines(&history);
-        (history.timelines().iter().map(|timeline| (timeline, true)))
+        let mut timelines: Vec<_> = (history.timelines().iter().map(|timeline| (timeline, true)))
             .chain(running.iter().map(|timeline| (timeline, false)))
             .filter(|(timeline, _)| timeline.package_hash == hash)
+            .collect();
+        timelines.sort_by_key(|(timeline, _)| timeline.admission_time);
+        (timelines.into_iter())
             .map(|(timeline, is_finished)| {
                 TimelineView::new(self.parameters(), timeline, is_finished)
             })

@@ -18,14 +18,20 @@ const MAX_ROTATION_COUNT: usize = 8;
 enum Verdict {
     /// Every validator is reachable, and has reported a working disk and a confirmed clock.
     Healthy,
+    /// As `Healthy`, but a core has recently refused or cancelled a package.
+    Overloaded,
     /// As `Healthy` for a quorum, but not for every validator.
     Degraded,
     /// Too few validators have answered to tell.
     Unknown,
     /// Too many validators are unreachable, are syncing or have failing disks.
     NoQuorum,
-    /// No schedule record covers the slot.
+    /// The schedule has ended, here and for more than a third of the validators.
     NoSchedule,
+    /// This validator's schedule does not cover its slot, and too few peers confirm that.
+    UnknownSchedule,
+    /// This validator's clock is ahead of the confirmed clocks of more than a third.
+    WrongClock,
 }
 
 /// The network in one slot, as this validator sees it.
@@ -62,7 +68,7 @@ impl Health {
         let (parameters, slot) = (node.schedule().parameters(), status.slot);
         let mut health = Self {
             slot,
-            verdict: Verdict::NoSchedule,
+            verdict: Verdict::UnknownSchedule,
             working_count: 0,
             unreachable: Vec::new(),
             failing_disks: Vec::new(),
@@ -72,7 +78,16 @@ impl Health {
             checked_slot: survey.slot,
             stalls: Vec::new(),
         };
-        let Some(epoch) = node.schedule().get_epoch_at(slot) else { return health };
+        let threshold = parameters.confirmation_threshold();
+        if survey.earlier_clock_count >= threshold {
+            return Self { verdict: Verdict::WrongClock, ..health };
+        }
+        let Some(epoch) = node.schedule().get_epoch_at(slot) else {
+            if survey.ended_schedule_count + 1 >= threshold {
+                health.verdict = Verdict::NoSchedule;
+            }
+            return health;
+        };
         for (index, validator) in (0..).zip(&epoch.roster().validators) {
             let (id, is_local) = (validator.to_peer().id, status.validator_index == Some(index));
             let condition = match is_local {
@@ -96,6 +111,7 @@ impl Health {
             count if count + health.silent.len() < parameters.quorum() => Verdict::NoQuorum,
             count if count < parameters.quorum() => Verdict::Unknown,
             count if count < parameters.validator_count.into() => Verdict::Degraded,
+            _ if survey.overloads.iter().any(|overload| overload.is_recent) => Verdict::Overloaded,
             _ => Verdict::Healthy,
         };
         let cores = 0..parameters.core_count();

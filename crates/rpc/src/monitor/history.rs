@@ -14,6 +14,7 @@ use coreguard_protocol::{
 
 use super::{
     health::Health,
+    overload::OverloadTracker,
     package::{Arrival, Evidence, HolderCount},
     survey::Survey,
 };
@@ -51,6 +52,7 @@ pub struct History {
     /// Finished work as a guarantor, oldest first.
     timelines: VecDeque<Timeline>,
     pub survey: Survey,
+    pub overload_tracker: OverloadTracker,
 }
 
 impl History {
@@ -66,6 +68,7 @@ impl History {
             is_in_outage: false,
             timelines: VecDeque::new(),
             survey: Survey::default(),
+            overload_tracker: OverloadTracker::default(),
         }
     }
 

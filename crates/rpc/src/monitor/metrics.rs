@@ -3,7 +3,7 @@
 use std::fmt;
 
 use coreguard_node::{Milestone, Status, Timeline};
-use coreguard_protocol::messages::{OwnTicket, TicketOutcome};
+use coreguard_protocol::messages::{OwnTicket, RepairBacklog, TicketOutcome};
 use prometheus_client::{
     encoding::text::encode,
     metrics::{
@@ -148,6 +148,7 @@ impl Backend {
         let (disk, lottery) = (self.measure_disk().await, self.get_lottery_status(None).await);
         let status = self.node.get_status();
         let mut gauges = self.list_gauges(&status);
+        gauges.extend(self.list_repair_gauges(&status));
         if let Some(disk) = disk {
             gauges.extend([
                 (
@@ -167,7 +168,11 @@ impl Backend {
         }
         let mut registry = Registry::with_prefix("coreguard");
         for (name, help, value) in gauges {
-            registry.register(name, help, ConstGauge::new(value as i64));
+            registry.register(
+                name,
+                help,
+                ConstGauge::new(i64::try_from(value).unwrap_or(i64::MAX)),
+            );
         }
         for (name, help, value) in self.list_counters(&status) {
             registry.register(name, help, ConstCounter::new(value));
@@ -194,6 +199,7 @@ impl Backend {
             ("schedule_remaining_seconds", "Time until the schedule ends", schedule_end.saturating_sub(self.node.get_clock().now()).as_secs()),
             ("validators", "Validators in the network", parameters.validator_count.into()),
             ("quorum_validators", "Assurances in a certificate", parameters.quorum() as u64),
+            ("recovery_threshold", "Holders that a read needs", parameters.recovery_threshold() as u64),
             ("connected_validators", "Other current validators that are connected", connections.connected_count as u64),
             ("unreachable_validators", "Other current validators that do not answer", connections.unreachable_count as u64),
             ("client_connections", "Connections from builders and readers", network.outsider_connections as u64),
@@ -205,6 +211,22 @@ impl Backend {
             ("store_damaged_records", "Damaged records not yet repaired", store.damaged_count),
             ("store_bytes", "Size of records and index", store.section_bytes + store.index_bytes),
         ]
+    }
+
+    /// Leaves out each value that is unknown.
+    #[rustfmt::skip]
+    fn list_repair_gauges(&self, status: &Status) -> Vec<(&'static str, &'static str, u64)> {
+        let (own, repair) = (RepairBacklog::new([&status.repair]), self.monitor.history.lock().survey.repair);
+        let network = repair.map(|repair| repair.backlog);
+        let get_remaining_secs = |backlog: RepairBacklog| Some(backlog.remaining_time?.as_secs());
+        let gauges = [
+            ("missing_bytes", "The estimated length of missing_shards", Some(own.missing_bytes)),
+            ("repair_remaining_seconds", "Time until missing_shards is 0, at the current rate", get_remaining_secs(own)),
+            ("fewest_holders", "The fewest reachable holders of a package that the last survey found", repair.and_then(|repair| Some(repair.fewest_holders? as u64))),
+            ("network_missing_shards", "The sum of missing_shards of the reachable validators", network.map(|backlog| backlog.missing_shard_count)),
+            ("network_repair_remaining_seconds", "The largest repair_remaining_seconds of the reachable validators", network.and_then(get_remaining_secs)),
+        ];
+        gauges.into_iter().filter_map(|(name, help, value)| Some((name, help, value?))).collect()
     }
 
     #[rustfmt::skip]

@@ -6,7 +6,9 @@ mod dashboard;
 mod health;
 mod heartbeat;
 mod history;
+mod holders;
 mod metrics;
+mod overload;
 mod package;
 mod readiness;
 mod survey;
@@ -27,7 +29,7 @@ pub use self::{
     cells::Position,
     dashboard::{Dashboard, Peer},
 };
-use self::{history::History, metrics::EventMetrics};
+use self::{dashboard::Viewing, history::History, metrics::EventMetrics};
 
 /// More than a handover stores between two heartbeats.
 const MAX_QUEUED_EVENTS: usize = 16_384;
@@ -45,6 +47,9 @@ pub struct Monitor {
     /// Set once `history` has the grid's guarantees that earlier processes stored.
     grid_load: Arc<OnceCell<()>>,
     survey_request: Arc<Notify>,
+    /// Notified whenever `history` has a new survey.
+    survey_end: Arc<Notify>,
+    viewing: Arc<Mutex<Option<Viewing>>>,
     pub is_syncing: watch::Sender<bool>,
 }
 
@@ -62,6 +67,8 @@ impl Monitor {
             start_slot: status.slot,
             grid_load: Arc::default(),
             survey_request: Arc::default(),
+            survey_end: Arc::default(),
+            viewing: Arc::default(),
             is_syncing: watch::Sender::new(status.is_syncing),
         }
     }

@@ -6,12 +6,18 @@ use coreguard_node::{Milestone, Timeline};
 use coreguard_protocol::{Parameters, Slot, ValIndex, VerifiedGuarantee, WorkReportHash};
 use serde::Serialize;
 
+use crate::views::to_ms;
+
 /// From the best to the worst. A cell with several packages shows the worst.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum PackageState {
-    /// It has a guarantee, and its retention has ended.
+    /// It had a quorum, and its retention has ended.
     Expired,
+    /// As `Guaranteed`, but its retention has ended.
+    ExpiredUnknown,
+    /// As `NoQuorum`, but its retention has ended.
+    ExpiredWithoutQuorum,
     /// A quorum has it, but this validator or its peers were down when that had to be confirmed.
     Untimed,
     /// A quorum has it, and nothing shows that it was late.
@@ -28,6 +34,18 @@ pub enum PackageState {
     Failed,
     /// It has a guarantee, and had no quorum after its anchor slot.
     NoQuorum,
+}
+
+impl PackageState {
+    /// Returns the state of a package with a guarantee once its retention has ended.
+    pub fn to_expired(self) -> Self {
+        match self {
+            Self::Untimed | Self::Certified | Self::NoShard | Self::Late => Self::Expired,
+            Self::Running | Self::Guaranteed | Self::Failed => Self::ExpiredUnknown,
+            Self::NoQuorum => Self::ExpiredWithoutQuorum,
+            Self::Expired | Self::ExpiredUnknown | Self::ExpiredWithoutQuorum => self,
+        }
+    }
 }
 
 /// What is kept of a stored guarantee.
@@ -76,6 +94,8 @@ pub struct Evidence {
     pub has_shard: bool,
     pub arrival: Option<Arrival>,
     pub holders: Option<HolderCount>,
+    /// From the start of the anchor slot until this process first admitted it. It outlasts the timeline.
+    first_admission_ms: Option<f64>,
     /// From the start of the anchor slot until this guarantor had a quorum of assurances.
     quorum_ms: Option<f64>,
     /// Never cleared: validators that fail later do not revoke a certificate.
@@ -150,16 +170,19 @@ impl Evidence {
         was_interrupted: bool,
     ) {
         self.has_failed = (is_finished || timeline.is_refused) && timeline.refusal.is_some();
+        let slot_start = parameters.get_slot_start(timeline.anchor_slot);
+        let admission = timeline.admission_time.saturating_sub(slot_start);
+        let first_admission_ms = self.first_admission_ms.get_or_insert(f64::MAX);
+        *first_admission_ms = first_admission_ms.min(to_ms(admission));
         if let Some(elapsed) = find_milestone(timeline, Milestone::Assured) {
-            let slot_start = parameters.get_slot_start(timeline.anchor_slot);
-            let total = timeline.admission_time.saturating_sub(slot_start) + elapsed;
+            let total = admission + elapsed;
             // The timeline of a repeated submission says nothing about the first quorum.
             let admission_slot = parameters.get_slot(timeline.admission_time);
             let was_checked = self.holders.is_some_and(|count| count.checked_slot < admission_slot);
             if was_interrupted && total > parameters.slot_duration() {
                 self.was_unconfirmed |= !self.has_quorum;
             } else if !(self.has_quorum && was_checked) {
-                self.quorum_ms.get_or_insert(crate::views::to_ms(total));
+                self.quorum_ms.get_or_insert(to_ms(total));
             }
             self.has_quorum = true;
         }

@@ -1,26 +1,33 @@
-//! Asks the peers about their disks and clocks, and about the packages whose quorum is not confirmed.
+//! Asks the peers about their disks, clocks, queues and repair, and about the packages whose quorum is not confirmed.
 //! Only guarantors receive assurances, so a validator has no other evidence for most cores.
 
 use std::{collections::BTreeMap, mem::take, sync::Arc, time::Duration};
 
-use coreguard_node::Node;
+use coreguard_node::{Node, Status};
 use coreguard_protocol::{
-    ChainView, MAX_CLOCK_SKEW, PeerDetails, Slot, ValIndex,
-    messages::{ListPosition, MAX_REQUESTED_POSITIONS},
+    ChainView, CoreIndex, MAX_CLOCK_SKEW, PeerDetails, Slot, ValIndex,
+    messages::{CoreQueue, ListPosition, RepairStatus},
+};
+use coreguard_request::methods::{
+    CheckShards, GetCoreQueue, GetCustodyStatus, GetNodeStatus, GetRepairStatus,
 };
 use coreguard_runtime::{Pool, run_blocking};
-use futures::{StreamExt, stream};
+use futures::{
+    StreamExt,
+    future::{OptionFuture, ready},
+    stream,
+};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{Monitor, history::History, package::HolderCount};
+use super::{
+    Monitor, history::History, holders::NetworkRepair, overload::Overload, package::HolderCount,
+};
 
 /// While the dashboard is open: every 0.5 s on a small network, and every 6 s at 1,023 validators.
 const MIN_INTERVAL: Duration = Duration::from_millis(500);
 const INTERVAL_PER_VALIDATOR: Duration = Duration::from_millis(6);
 /// While it is closed, two peers a second suffice to confirm packages before an outage hides that.
 const IDLE_INTERVAL_PER_VALIDATOR: Duration = Duration::from_millis(500);
-/// Positions times validators. It bounds one survey's requests to 2.4 MB.
-const MAX_CHECK_COUNT: usize = 65_536;
 const MAX_RUNNING_REQUESTS: usize = 64;
 const PEER_TIMEOUT: Duration = Duration::from_secs(3);
 /// Syncing normally ends within seconds, while a closed dashboard's surveys can be minutes apart. It
@@ -39,12 +46,47 @@ pub enum Condition {
 }
 
 /// What the peers last said about themselves, unverified.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Survey {
     pub slot: Option<Slot>,
+    pub start_instant: Option<Instant>,
     pub end_instant: Option<Instant>,
+    /// The peers whose confirmed clocks are behind this validator's.
+    pub earlier_clock_count: usize,
+    /// The peers whose own schedules have ended by their own clocks.
+    pub ended_schedule_count: usize,
+    pub overloads: Vec<Overload>,
+    pub repair: Option<NetworkRepair>,
     /// It has the validators that answered.
     conditions: BTreeMap<ValIndex, Condition>,
+}
+
+/// One peer's answer to a survey.
+struct Answer {
+    condition: Condition,
+    is_clock_earlier: bool,
+    has_schedule_ended: bool,
+    has_unrecoverable_shards: bool,
+    repair: RepairStatus,
+    /// Its queue on the core that it guarantees.
+    queue: Option<CoreQueue>,
+    /// Whether it holds its shard of each requested position.
+    holdings: Vec<bool>,
+}
+
+/// Returns the time between two surveys while the dashboard is open.
+pub fn get_survey_interval(validator_count: ValIndex) -> Duration {
+    MIN_INTERVAL.max(INTERVAL_PER_VALIDATOR * validator_count.into())
+}
+
+/// Returns the answers to `query` that arrive in time, in any order.
+pub async fn query_peers<P, T, F: Future<Output = Option<T>>>(
+    peers: Vec<P>,
+    query: impl Fn(P) -> F,
+) -> Vec<T> {
+    let requests = stream::iter(peers).map(|peer| timeout(PEER_TIMEOUT, query(peer)));
+    let answers = requests.buffer_unordered(MAX_RUNNING_REQUESTS);
+    answers.filter_map(|answer| ready(answer.ok().flatten())).collect().await
 }
 
 impl Survey {
@@ -61,86 +103,118 @@ impl Survey {
 impl Monitor {
     /// Must run on the node's executor.
     pub async fn run_surveys(self, node: Arc<Node>) {
-        let validator_count = u32::from(node.schedule().parameters().validator_count);
+        let validator_count = node.schedule().parameters().validator_count;
         // A survey asks every validator, so those that start together must not survey together.
         let mut turn_offset = u32::from(node.get_status().validator_index.unwrap_or(0));
         loop {
             let idle_interval =
-                IDLE_INTERVAL_PER_VALIDATOR * (validator_count + take(&mut turn_offset));
+                IDLE_INTERVAL_PER_VALIDATOR * (u32::from(validator_count) + take(&mut turn_offset));
             let is_requested = timeout(idle_interval, self.survey_request.notified()).await.is_ok();
             if is_requested || !node.get_status().is_overloaded {
                 self.survey_peers(&node).await;
             }
-            sleep(MIN_INTERVAL.max(INTERVAL_PER_VALIDATOR * validator_count)).await;
+            sleep(get_survey_interval(validator_count)).await;
         }
     }
 
     async fn survey_peers(&self, node: &Node) {
-        let status = node.get_status();
-        let Some(epoch) = node.schedule().get_epoch_at(status.slot) else { return };
-        let validators = &epoch.roster().validators;
-        let max_count = MAX_REQUESTED_POSITIONS.min(MAX_CHECK_COUNT / validators.len());
+        let (status, parameters) = (&node.get_status(), self.schedule.parameters());
         let (slot, is_assurer) = (status.slot, status.validator_index.is_some());
+        let mut survey =
+            Survey { slot: Some(slot), start_instant: Some(Instant::now()), ..Default::default() };
+        // If no record covers `slot`, the last validators tell whether the schedule or the clock is wrong.
+        let epoch = self.schedule.get_latest_epoch(parameters.get_epoch_index(slot));
+        let max_count = parameters.get_max_checked_positions();
         let packages =
             self.access_history(move |history| history.select_unconfirmed(slot, max_count)).await;
-        let positions: Vec<ListPosition> = packages.iter().map(|&(_, position)| position).collect();
-        let peers: Vec<_> = ((0..).zip(validators))
+        let positions = &Vec::from_iter(packages.iter().map(|&(_, position)| position));
+        let cores = &BTreeMap::from_iter((0..parameters.core_count()).flat_map(|core| {
+            epoch.get_guarantors(core, slot).into_iter().flatten().map(move |index| (index, core))
+        }));
+        let peers: Vec<_> = ((0..).zip(&epoch.roster().validators))
+            .filter(|(_, validator)| validator.ed25519 != self.own_key)
             .map(|(index, validator)| (index, validator.to_peer()))
-            .filter(|(index, peer)| {
-                status.validator_index != Some(*index)
-                    && !node.get_peer_state(&peer.id).is_unreachable
-            })
+            .filter(|(_, peer)| !node.get_peer_state(&peer.id).is_unreachable)
             .collect();
-        let positions = &positions;
-        let mut answers = stream::iter(peers)
-            .map(|(index, peer)| async move {
-                let answer = self.survey_peer(node, &peer, positions, status.is_syncing);
-                Some((index, timeout(PEER_TIMEOUT, answer).await.ok()??))
-            })
-            .buffer_unordered(MAX_RUNNING_REQUESTS);
-        let mut survey = Survey { slot: Some(status.slot), ..Default::default() };
-        let empty_count = HolderCount { checked_slot: status.slot, ..Default::default() };
+        let query = |(index, peer): (ValIndex, PeerDetails)| async move {
+            let answer =
+                self.survey_peer(node, status, &peer, cores.get(&index), positions).await?;
+            Some((index, peer, answer))
+        };
+        let empty_count = HolderCount { checked_slot: slot, ..Default::default() };
         let mut counts = vec![empty_count; packages.len()];
-        while let Some(answer) = answers.next().await {
-            let Some((index, (condition, holdings))) = answer else { continue };
-            survey.conditions.insert(index, condition);
-            for (count, is_held) in counts.iter_mut().zip(holdings) {
+        let own_queue = status.validator_index.and_then(|index| {
+            let core = *cores.get(&index)?;
+            Some(((core, index), status.core_queues.get(&core).copied().unwrap_or_default()))
+        });
+        let (mut queues, mut repair_statuses) = (BTreeMap::from_iter(own_queue), Vec::new());
+        let mut has_unrecoverable_shards = status.custody.unrecoverable_shard_count > 0;
+        for (index, peer, answer) in query_peers(peers, query).await {
+            survey.conditions.insert(index, answer.condition);
+            survey.earlier_clock_count += usize::from(answer.is_clock_earlier);
+            survey.ended_schedule_count += usize::from(answer.has_schedule_ended);
+            has_unrecoverable_shards |= answer.has_unrecoverable_shards;
+            repair_statuses.push((peer, answer.repair));
+            queues.extend(answer.queue.map(|queue| ((cores[&index], index), queue)));
+            for (count, is_held) in counts.iter_mut().zip(answer.holdings) {
                 count.holder_count += usize::from(is_held);
                 count.denial_count += usize::from(!is_held);
             }
         }
         survey.end_instant = Some(Instant::now());
+        let repair =
+            NetworkRepair::measure(node, status, repair_statuses, has_unrecoverable_shards).await;
         self.access_history(move |history| {
-            history.survey = survey;
+            let overloads = history.overload_tracker.record_queues(slot, queues);
+            history.survey = Survey { overloads, repair: Some(repair), ..survey };
             for ((key, _), count) in packages.into_iter().zip(counts) {
                 history.record_holders(key, count, is_assurer);
             }
         })
-        .await
+        .await;
+        self.survey_end.notify_waiters();
     }
 
-    /// Returns the condition of `peer`, and whether it holds its shard of each of `positions`.
     async fn survey_peer(
         &self,
         node: &Node,
+        own_status: &Status,
         peer: &PeerDetails,
+        core: Option<&CoreIndex>,
         positions: &Vec<ListPosition>,
-        is_local_syncing: bool,
-    ) -> Option<(Condition, Vec<bool>)> {
+    ) -> Option<Answer> {
         let min_time = self.clock.now().saturating_sub(MAX_CLOCK_SKEW);
-        let (status, custody) =
-            tokio::join!(node.fetch_peer_status(peer), node.fetch_peer_custody(peer, positions));
-        let (status, (custody, holdings)) = (status?, custody?);
-        let is_skewed = !(min_time..=self.clock.now() + MAX_CLOCK_SKEW)
-            .contains(&Duration::from_millis(status.time_ms));
+        let (status, custody, repair, queue, holdings) = tokio::join!(
+            node.call_peer::<GetNodeStatus>(peer, &()),
+            node.call_peer::<GetCustodyStatus>(peer, &()),
+            node.call_peer::<GetRepairStatus>(peer, &()),
+            OptionFuture::from(core.map(|core| node.call_peer::<GetCoreQueue>(peer, core))),
+            OptionFuture::from(
+                (!positions.is_empty()).then(|| node.call_peer::<CheckShards>(peer, positions))
+            ),
+        );
+        let (status, custody, parameters) = (status?, custody?, self.schedule.parameters());
+        let time = Duration::from_millis(status.time_ms);
+        let is_skewed = !(min_time..=self.clock.now() + MAX_CLOCK_SKEW).contains(&time);
         let condition = match status.first_signable_anchor {
             _ if custody.is_disk_failing => Condition::FailingDisk,
             Some(_) => Condition::Working,
             // An unconfirmed local clock may be the wrong one.
-            None if is_skewed && !is_local_syncing => Condition::Skewed,
+            None if is_skewed && !own_status.is_syncing => Condition::Skewed,
             None => Condition::Syncing,
         };
-        Some((condition, holdings))
+        let epoch = parameters.get_epoch_index(parameters.get_slot(time));
+        Some(Answer {
+            condition,
+            is_clock_earlier: status.first_signable_anchor.is_some() && time < min_time,
+            has_schedule_ended: epoch >= status.schedule_end_epoch,
+            has_unrecoverable_shards: custody.unrecoverable_shard_count > 0,
+            // Release 0.3.0 does not serve CE 217.
+            repair: repair.unwrap_or_else(|| custody.into()),
+            queue: queue.flatten(),
+            // A failing disk may refuse reads too, which must not hide `status`.
+            holdings: holdings.flatten().unwrap_or_default(),
+        })
     }
 
     /// The node's executor must not wait for the lock while a request builds the grid.

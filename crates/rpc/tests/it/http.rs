@@ -2,6 +2,7 @@
 
 use std::net::TcpListener;
 
+use coreguard_client::Client;
 use coreguard_node::RpcSettings;
 use coreguard_rpc::{Server, StartError};
 use jam_std_common::RpcClient;
@@ -112,8 +113,19 @@ async fn only_a_configured_address_in_use_is_an_error() {
 
 #[tokio::test]
 async fn alert_rules_name_only_exported_metrics() {
-    let test = TestNetwork::start_first(build_parameters(), 1).await;
-    let (_, metrics) = send_get(&test.servers[0], "/metrics").await;
+    let test = TestNetwork::start(build_parameters()).await;
+    // The holders of a package are exported once a survey has counted them.
+    let package = test.sign_package(0, &build_file(100), &get_builder_key());
+    let builder = Client::connect(test.network.clone()).unwrap();
+    builder.submit(&package, Default::default()).await.unwrap();
+    let mut metrics = String::new();
+    wait_until(async || {
+        metrics = send_get(&test.servers[0], "/metrics").await.1;
+        ["\ncoreguard_fewest_holders 6\n", "\ncoreguard_repair_remaining_seconds 0\n"]
+            .iter()
+            .all(|line| metrics.contains(line))
+    })
+    .await;
     let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/alerts.yml");
     let rules = std::fs::read_to_string(path).unwrap();
     let names: Vec<_> = (rules.lines().filter(|line| line.contains("expr:")))
