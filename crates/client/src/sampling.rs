@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, ops::Range};
 
 use coreguard_protocol::{
-    Epoch, MAX_CLOCK_SKEW, PeerDetails, Slot, VerifiedGuarantee,
+    Epoch, MAX_CLOCK_SKEW, PeerDetails, Slot, ValIndex, VerifiedGuarantee,
     messages::{ListPosition, ListRequest, ListResponse, SealScope, list_weakest_slots},
 };
 use coreguard_request::{
@@ -40,7 +40,8 @@ impl Client {
                 u64::from(slot - oldest_slot) * u64::from(sample_index) / u64::from(sample_count);
             let first_slot = oldest_slot + offset as Slot;
             let request = ListRequest { first_slot, end_slot: slot, core: None, after: None };
-            let (lister, page) = self.fetch_any_page(epoch, request).await?;
+            let (lister, page) =
+                self.fetch_any_page(epoch, self.shuffle_validators(), request).await?;
             let untried =
                 page.into_iter().filter(|&position| tried_positions.lock().insert(position));
             for position in untried.take(MAX_CANDIDATE_COUNT) {
@@ -61,9 +62,20 @@ impl Client {
     ) -> Option<(VerifiedGuarantee, usize)> {
         let (parameters, epoch) = (self.parameters(), &status.epoch);
         let fetch_page = |Range { start, end: end_slot }| {
+            // A validator that is incomplete there may not list the packages that it has missed.
+            let mut listers = self.shuffle_validators();
+            let is_complete = |&index: &ValIndex| {
+                (status.repair_statuses[usize::from(index)].as_ref()).is_some_and(|repair| {
+                    !repair.incomplete_slots.iter().any(|slots| slots.contains(&start))
+                })
+            };
+            if listers.iter().any(is_complete) {
+                listers.retain(is_complete);
+            }
             let first_slot = self.get_oldest_unexpiring_anchor().max(start).min(end_slot);
             self.fetch_any_page(
                 epoch,
+                listers,
                 ListRequest { first_slot, end_slot, core: None, after: None },
             )
         };
@@ -119,10 +131,11 @@ impl Client {
             .get_oldest_retained_anchor(parameters.get_slot(self.clock.now() + MAX_CLOCK_SKEW))
     }
 
-    /// Returns one validator's page. It need not be complete, and none is during an outage.
+    /// Returns the page of one of `listers`. It need not be complete, and none is during an outage.
     async fn fetch_any_page(
         &self,
         epoch: &Epoch,
+        listers: Vec<ValIndex>,
         request: ListRequest,
     ) -> Option<(PeerDetails, Vec<ListPosition>)> {
         let fetch_page = |lister| async move {
@@ -131,7 +144,7 @@ impl Client {
                 self.call::<ListGuarantees>(peer.clone(), &request).await.ok()?;
             (is_synced || !entries.is_empty()).then_some((peer, entries))
         };
-        let requests = self.shuffle_validators().into_iter().map(fetch_page);
+        let requests = listers.into_iter().map(fetch_page);
         Fanout::new(requests, CONCURRENT_LISTER_COUNT).collect_answers(1).await.pop()
     }
 
