@@ -603,12 +603,15 @@ fn file_that_is_being_rewritten_is_not_signed() {
             fs::write(&state_path, text).unwrap();
             cluster.wait_slots(2).await;
             let record = client.schedule().get_last_record();
-            assert_eq!((record.first_epoch, record.roster.authorizers[0].len()), (3, 1));
+            assert_eq!((record.first_epoch, record.roster.iterate_authorizers(0).count()), (3, 1));
 
             operator.state.revoked.push(get_builder_key().public().to_bytes());
             fs::write(&state_path, operator.state.to_toml()).unwrap();
             cluster.wait_slots(parameters.epoch_slots).await;
-            assert_eq!(client.schedule().get_last_record().roster.authorizers[0], []);
+            assert_eq!(
+                client.schedule().get_last_record().roster.iterate_authorizers(0).count(),
+                0
+            );
         };
         run_beside(&mut authority, &state_path, rewrite_file).await;
     });
@@ -729,7 +732,10 @@ fn running_authority_keeps_the_desired_state_from_a_pipe() {
                 cluster.restart(stopped_hosts).await;
                 cluster.wait_slots(2 * epoch_slots).await;
                 assert_eq!(status.borrow().desired_state_error, None);
-                assert_eq!(client.schedule().get_last_record().roster.authorizers[0], []);
+                assert_eq!(
+                    client.schedule().get_last_record().roster.iterate_authorizers(0).count(),
+                    0
+                );
             };
             run_beside(&mut authority, path.as_ref(), check_status).await;
         });
@@ -749,14 +755,17 @@ fn prefix_revokes_nothing_after_its_writer_has_died() {
         let complete_file = async {
             cluster.wait_slots(2 * epoch_slots).await;
             let record = client.schedule().get_last_record();
-            assert_eq!((record.first_epoch, record.roster.authorizers[0].len()), (4, 1));
+            assert_eq!((record.first_epoch, record.roster.iterate_authorizers(0).count()), (4, 1));
             let error = status.borrow().desired_state_error.clone().unwrap();
             assert!(error.contains("omits 2 of the schedule's authorizers"), "{error}");
 
             operator.revoke_builder();
             fs::write(&state_path, operator.state.to_toml()).unwrap();
             cluster.wait_slots(epoch_slots).await;
-            assert_eq!(client.schedule().get_last_record().roster.authorizers[0], []);
+            assert_eq!(
+                client.schedule().get_last_record().roster.iterate_authorizers(0).count(),
+                0
+            );
             assert_eq!(status.borrow().desired_state_error, None);
         };
         run_beside(&mut authority, &state_path, complete_file).await;
@@ -772,7 +781,7 @@ fn prefix_does_not_revoke_the_rollup_of_an_interrupted_proposal() {
         offer_proposal(cluster, &operator, &proposed).await;
         operator.planner.horizon_epochs = NonZeroU32::new(16).unwrap();
         let result = run_authority(cluster, &operator).await;
-        assert_eq!(cluster.schedule.get_last_record().roster.authorizers[0].len(), 2);
+        assert_eq!(cluster.schedule.get_last_record().roster.iterate_authorizers(0).count(), 2);
         assert!(matches!(result, Err(AuthorityError::Target(DesiredStateError::Omission(_)))));
     });
 }
@@ -954,7 +963,7 @@ fn authority_that_starts_in_an_outage_signs_no_record_without_a_pending_edit() {
             sleep(Duration::from_secs(120)).await;
             assert!(client.schedule().end_epoch() > first_epoch);
             for signed in client.schedule().get_records(first_epoch, usize::MAX).0 {
-                assert_eq!(signed.record.roster.authorizers[0], []);
+                assert_eq!(signed.record.roster.iterate_authorizers(0).count(), 0);
             }
         };
         run_beside(&mut authority, &state_path, check_records).await;
