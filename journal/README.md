@@ -102,6 +102,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [The HTTP port](rpc.md)
 - [Budgets of the RPC server](rpc-budgets.md)
 - [What the dashboard may claim](dashboard-evidence.md)
+- [Showing the fewest holders, and deferring replacements by them](fewest-holders.md)
 - [The builder's check and the follower in Python](python-check.md)
 - [The Python package as bindings](python-bindings.md)
 - [Reads on slow links and in crowds](slow-and-crowded-reads.md)

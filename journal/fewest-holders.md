@@ -20,3 +20,5 @@ Each validator now reports the anchor slots in which it may lack a shard (CE 217
 **Cost.** A survey has two more small requests per peer. While a validator is incomplete, it has a second round of at most 2.4 MB.
 
 **Tests.** `replacement_is_deferred_by_the_holders_of_one_slot_and_not_by_incomplete_validators`, `package_with_the_fewest_holders_is_found_among_complete_ones`, and `crates/rpc/dashboard/test/repair.test.js` on processes.
+
+**What failed.** A first version took the listing from any validator. One that had missed a package listed only the others, so `status` showed 12 holders in place of 9.

@@ -72,17 +72,22 @@ test("a lost quorum is the stated cause, and a package has one state until it is
   const [guarantor] = await devnet.fetchGuarantors(1);
   const pages = [];
   for (const index of [observer, guarantor]) pages.push((await openPage(context, devnet.getUrl(index))).page);
+  // Guarantors refuse a package while no quorum is reachable, so it is signed before that.
+  for (const index of [killed, stopped]) devnet.setDiskFailing(index, true);
+  devnet.startSubmission(1);
+  for (const page of pages) await waitForText(page, "#details", "2 had no shard");
   await devnet.killValidator(killed);
   await devnet.killValidator(stopped, "SIGTERM");
   const cause = `No quorum. Working validators: 4, and a certificate needs 5. Unreachable from here: validators ${killed} and ${stopped}.`;
   for (const page of pages) await waitForText(page, "#health", cause);
-  await waitForText(pages[0], "#details", /^Stalled\..*No quorum\./);
+  const idleSlot = (await devnet.fetchSlot(observer)) + 1;
+  const idle = await openPage(context, `${devnet.getUrl(observer)}#core=0&slot=${idleSlot}`);
+  await waitForText(idle.page, "#details", /^Stalled\..*No quorum\..*Unreachable from here/);
 
-  devnet.startSubmission(1);
   for (const page of pages) {
     await waitForText(page, "#details", /No quorum\. In slot \d+, 4 validators held their shards/);
     await checkOneState(page, "no_quorum");
-    assert.match(await page.innerText("#details"), /Unreachable from here/);
+    assert.match(await page.innerText("#details"), /In slot \d+: No quorum\. Working validators: 4,/);
     assert.doesNotMatch(await page.innerText("main"), /builder|100%/);
   }
   await checkLayouts(pages[1], "no-quorum");

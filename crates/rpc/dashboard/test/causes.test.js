@@ -12,18 +12,18 @@ const SHORT_RETENTION = { slotMs: 1000, rotationSlots: 5, retentionSlots: 40 };
 test("a package that outlasts an outage shows its first admission and each attempt", async (context) => {
   const devnet = await Devnet.start(context, { validatorCount: 12, slotMs: 2000 });
   const guarantors = await devnet.fetchGuarantors(0);
-  const killed = [...(await devnet.fetchGuarantors(1)), ...(await devnet.fetchGuarantors(2))].slice(0, 4);
+  const failing = [...(await devnet.fetchGuarantors(1)), ...(await devnet.fetchGuarantors(2))].slice(0, 4);
   const [observer] = guarantors;
   const { page } = await openPage(context, devnet.getUrl(observer));
-  // A guarantor that knows of the outage may refuse the package, so it is submitted at once.
-  for (const index of killed) devnet.pauseValidator(index);
+  // If they were unreachable, the guarantors would refuse the package.
+  for (const index of failing) devnet.setDiskFailing(index, true);
   const submission = devnet.submitPackage(0);
   await waitForText(page, "#details", /No quorum\. In slot/);
   /** @type {Dashboard} */
   const { details } = await devnet.callMethod(observer, "dashboard");
   const fetchTimelines = () => devnet.callMethod(observer, "timelines", details.packages[0].package_hash);
   await waitUntil(async () => (await fetchTimelines()).length > 1);
-  devnet.resumeProcesses();
+  for (const index of failing) devnet.setDiskFailing(index, false);
 
   await searchHash(page, (await submission).package_hash);
   await waitForText(page, "#details", /Certified late.*Quorum of assurances/);
