@@ -16,7 +16,19 @@ A script did the conversion. It turned each `return has_bug, summary` into an as
 
 Mock validators and probes use the Python package of 7ca1b54f, which `checks/install` takes from Git. Where Python is the subject, a test uses the current package. The black box has its own erasure coder and refiner, and recomputes up to 64 reports in a run. They agreed with the node in their first run.
 
-RESULTS
+`checks/bugs/` had 20,370 lines of Python. `checks/system/` and `checks/support/` have 16,048.
+
+### Did the conversion keep their meaning?
+
+All runs had 11 to 13 tests at a time, on 32 CPUs with a load of 40 to several hundred. Each row has a case's last run.
+
+| Run | Result |
+|---|---|
+| The 292 cases with 7ca1b54f | 272 pass, 18 show a known issue of that release, and 2 are skipped for lack of btrfs and `cargo jam-build`. Ten failed at first: two by the conversion, two as variants with the wrong expectation, and six that passed in their second run without a change. |
+| 282 of their controls | 277 pass, and 2 are skipped. `delivered_omits_reachable_validator` fails, as its script's control does. `last_slot_import_never_verified` failed once at a load of 286, and was not repeated. `authority_started_first_ignores_edit` by then used a key that 7ca1b54f lacks. A first run at a load above 700 failed 22, which were repeated. |
+| 69 cases with 5c6e8ca, mostly of the nine other harnesses | 57 fail their assertion, 2 show a known issue, 5 fail before it, 4 pass and 1 is skipped. |
+
+Of those four, `disk_formula_omits_guarantees` has the corrected formula, and `failed_a_query_moves_schedule_to_ipv6` was found in a later commit. `small_replies_starve_bundles` passes when its readers lack the CPU time to fill the link, and showed its bug in a second run. `replay_spends_quota` shows its bug only with the Python package of 5c6e8ca, and so does its script. It now requires the packages that it repeats, but has not been seen to fail since.
 
 ## CI
 
