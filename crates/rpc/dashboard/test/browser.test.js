@@ -75,7 +75,7 @@ test("a lost quorum is the stated cause, and a package has one state until it is
   // Guarantors refuse a package while no quorum is reachable, so it is signed before that.
   for (const index of [killed, stopped]) devnet.setDiskFailing(index, true);
   devnet.startSubmission(1);
-  for (const page of pages) await waitForText(page, "#details", "2 had no shard");
+  for (const page of pages) await waitForText(page, "#details", /No quorum\. In slot .* 2 had no shard/);
   await devnet.killValidator(killed);
   await devnet.killValidator(stopped, "SIGTERM");
   const cause = `No quorum. Working validators: 4, and a certificate needs 5. Unreachable from here: validators ${killed} and ${stopped}.`;

@@ -14,7 +14,10 @@ test("the fewest holders, the backlog and its remaining time follow an outage", 
   await devnet.submitPackage(0);
   await waitForText(page, "#tiles", /a package12 of 12.*validatorsNone/);
 
-  const stopped = [9, 10, 11];
+  // One of each of three groups, so that no core stalls. The last of a group is never validator 0.
+  const slot = await devnet.fetchSlot(0);
+  const groups = await Promise.all([0, 1, 2].map((core) => devnet.fetchGuarantors(core, { slot })));
+  const stopped = groups.map((group) => group[2]);
   for (const index of stopped) await devnet.killValidator(index);
   let lastSlot = 0;
   for (let index = 0; index < MISSED_PACKAGE_COUNT; index++)
