@@ -14,6 +14,7 @@ use crate::aligned::DIRECT_ALIGNMENT;
 use crate::directory::{Directory, LEDGER, NamedFile, allow_absent, join_name};
 use crate::error::{WithPath, check_max_len};
 use crate::frame::{self, Salt, compute_checksum};
+use crate::read_window::ReadWindow;
 
 /// Appends of this length, with their padding, never need a checkpoint.
 const MIN_APPENDS_LEN: u64 = 256 << 10;
@@ -22,6 +23,8 @@ const MIN_MARGIN_LEN: u64 = 256 << 10;
 /// A file is truncated if it exceeds its need and margin by this factor.
 const MAX_EXCESS_FACTOR: u64 = 4;
 const ZERO_CHUNK_LEN: u64 = 1 << 20;
+/// Most appends are one block, which would otherwise cost two reads each.
+const MIN_READ_LEN: usize = 256 << 10;
 const HEAD_LEN: usize = frame::HEADER_LEN + 32;
 /// The frame position of a checkpoint. That of an append is the ID of the previous batch.
 const CHECKPOINT_POSITION: u64 = 0;
@@ -199,15 +202,16 @@ impl CheckpointLog {
             // After a failed sync, the page cache has clean pages that differ from the disk.
             sync_result = sync_result.and(file.sync());
             file.evict_range(0..align(file.get_len()?));
-            let head = self.read_head(&file, 0, CHECKPOINT_POSITION)?;
+            let head = self.decode_head(&file.read(0, HEAD_LEN)?, CHECKPOINT_POSITION);
             candidates.extend(head.map(|head| (file_index, file, head)));
         }
         candidates.sort_by_key(|(.., head)| Reverse(head.generation));
         for (file_index, file, head) in candidates {
+            let file = ReadWindow::new(&file, NamedFile::read, MIN_READ_LEN);
             let Some(mut items) = head.read_items(&file, 0)? else { continue };
             let (Head { generation, batch_id, .. }, end) = (head, head.get_batch_len());
             let mut tail = Tail { file_index, generation, checkpoint_len: end, end, batch_id };
-            while let Some(head) = self.read_head(&file, tail.end, tail.batch_id)?
+            while let Some(head) = self.decode_head(&file.read(tail.end, HEAD_LEN)?, tail.batch_id)
                 && let Some(appended_items) = head.read_items(&file, tail.end)?
             {
                 items.extend(appended_items);
@@ -218,19 +222,14 @@ impl CheckpointLog {
         Ok(Content { tail: Tail::default(), items: Vec::new(), sync_result })
     }
 
-    fn read_head(
-        &self,
-        file: &NamedFile,
-        offset: u64,
-        previous_id: u64,
-    ) -> Result<Option<Head>, Error> {
-        let body = self.salt.decode_frame(&file.read(offset, HEAD_LEN)?, previous_id);
-        Ok(body.filter(|body| body.len() == HEAD_LEN - frame::HEADER_LEN).map(|mut body| Head {
+    fn decode_head(&self, data: &Bytes, previous_id: u64) -> Option<Head> {
+        let body = self.salt.decode_frame(data, previous_id);
+        body.filter(|body| body.len() == HEAD_LEN - frame::HEADER_LEN).map(|mut body| Head {
             generation: body.get_u64(),
             batch_id: body.get_u64(),
             payload_len: body.get_u64(),
             payload_checksum: body.get_u64(),
-        }))
+        })
     }
 }
 
@@ -240,7 +239,7 @@ impl Head {
     }
 
     /// Returns the items of the batch at `offset`, or `None` if they are damaged.
-    fn read_items(&self, file: &NamedFile, offset: u64) -> Result<Option<Vec<Bytes>>, Error> {
+    fn read_items(&self, file: &ReadWindow, offset: u64) -> Result<Option<Vec<Bytes>>, Error> {
         let mut payload = file.read(offset + HEAD_LEN as u64, self.payload_len as usize)?;
         let is_intact = compute_checksum(self.batch_id, &payload) == self.payload_checksum;
         let take_item = || {
