@@ -20,4 +20,4 @@ Any builder can add to that ancestry by exporting one of its roots, so the trace
 
 The packages do not prove the order of submission. The same five could have been sent as Y, Z, A on core 1 and then Z, A on core 0. The order returned is the one in which each importer follows an exporter of its root in both histories. If both roots have independent exporters, or several exporters are uncertified or beyond the limit, there is no such evidence, and a builder that needs its own order imports by package hash.
 
-`cycle_is_ordered_although_its_ancestry_exceeds_the_trace_limit` is the expected failure. With a limit of 64, its order was right.
+The limit of 16 was removed later: see `follower-order.md`.

@@ -92,7 +92,7 @@ pub enum Error {
     #[error(
         "the cursor is at anchor slot {first_slot}, but retention starts at slot {oldest_retained}, \
          so packages may have expired unseen; to accept that, {}",
-        next_cursor.as_ref().map_or("start without the cursor".into(), |cursor| {
+        next_cursor.as_ref().map_or("start without the cursor, from a retained slot or slot 0".into(), |cursor| {
             format!("replace the cursor with {cursor}")
         })
     )]

@@ -44,6 +44,8 @@ pub struct FollowedPackage {
     cursor: String,
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     is_disputed: bool,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    is_order_uncertain: bool,
 }
 
 /// A cursor that replaces the last package's, which expires with that package.
@@ -82,12 +84,13 @@ impl Backend {
                 };
                 let guarantee =
                     GuaranteeView::fetch(self.get_client().await?, &guarantee, Some(true)).await;
-                let cursor = follower.cursor().to_string();
-                send_item(
-                    &sink,
-                    &FollowedPackage { guarantee, cursor, is_disputed: follower.is_disputed() },
-                )
-                .await?;
+                let item = FollowedPackage {
+                    guarantee,
+                    cursor: follower.cursor().to_string(),
+                    is_disputed: follower.is_disputed(),
+                    is_order_uncertain: follower.is_order_uncertain(),
+                };
+                send_item(&sink, &item).await?;
             }
         })
         .await

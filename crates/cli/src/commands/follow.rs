@@ -32,7 +32,7 @@ pub struct Args {
     /// The cores to follow
     #[arg(long = "core", value_name = "CORE", value_delimiter = ',', required = true)]
     cores: Vec<CoreIndex>,
-    /// The oldest anchor slot to print, unless --cursor holds a position
+    /// The oldest anchor slot to print, unless --cursor holds a position. It must be retained; 0 is the oldest retained slot
     #[arg(long, value_name = "SLOT", default_value_t = 0)]
     from_slot: Slot,
     /// Print only the packages of this Ed25519 public key
@@ -120,6 +120,9 @@ async fn format_next_line(
         .with("is_certified", true);
     if follower.is_disputed() {
         report = report.with("is_disputed", true);
+    }
+    if follower.is_order_uncertain() {
+        report = report.with("is_order_uncertain", true);
     }
     if args.cursor.is_some() {
         report = report.with("cursor", follower.cursor().to_string());

@@ -195,3 +195,14 @@ fn exit_waits_for_a_slow_reader_and_fails_if_lines_stay_unread() {
     let followed: Value = serde_json::from_slice(&line).unwrap();
     assert!(workspace.read_text("cursor").contains(get_text(&followed, "cursor")));
 }
+
+#[test]
+fn expired_from_slot_is_an_error() {
+    let workspace = Workspace::new();
+    let options = "--slot-ms 500 --rotation-slots 2 --epoch-slots 4 --retention-slots 4";
+    let _devnet = workspace.start_devnet(options);
+    // Retention starts at the end of the signing window.
+    wait_until(|| workspace.run_json(&format!("status {NETWORK}"))["slot"].as_u64() > Some(24));
+    let follow = format!("follow {NETWORK} --core 0 --from-slot 1");
+    workspace.assert_failure(&follow, 1, "anchor slot 1, but retention starts");
+}

@@ -42,7 +42,7 @@ pub(super) fn has_builder(guarantee: &VerifiedGuarantee, builder: Public) -> boo
 pub struct Cursor {
     pub(super) network_id: NetworkId,
     filter: PackageFilter,
-    /// Whether a follower has seen `boundary` retained. It is then an error if retention overtakes it.
+    /// Whether a follower has seen `boundary` retained.
     pub(super) has_advanced: bool,
     /// Every position before this one is finished, unless it is in `undecided`.
     pub(super) boundary: ListPosition,
@@ -53,7 +53,8 @@ pub struct Cursor {
 }
 
 impl Cursor {
-    /// Returns a cursor before the retained packages that are anchored from `first_slot` on.
+    /// Returns a cursor before the packages that are anchored from `first_slot` on. Its follower fails
+    /// with [`Error::ExpiredCursor`] if that slot has expired. Slot 0 stands for the oldest retained one.
     pub fn new(network: &Network, filter: PackageFilter, first_slot: Slot) -> Self {
         Self {
             network_id: network.id(),
@@ -81,9 +82,15 @@ impl Cursor {
             && !self.undecided.contains(position)
     }
 
-    /// Returns the anchor slot whose expiry makes the cursor expire. A new cursor has none.
+    /// Returns whether `boundary` stands for the oldest retained slot, which no poll has determined yet.
+    pub(super) fn is_start_open(&self) -> bool {
+        !self.has_advanced && self.boundary.anchor_slot == 0
+    }
+
+    /// Returns the anchor slot whose expiry makes the cursor expire.
     pub(super) fn get_required_slot(&self) -> Option<Slot> {
-        let position = if self.has_advanced { Some(&self.boundary) } else { self.finished.first() };
+        let position =
+            if self.is_start_open() { self.finished.first() } else { Some(&self.boundary) };
         position.map(|position| position.anchor_slot)
     }
 

@@ -1,8 +1,12 @@
 //! Defers a certified importer while its exporter is only guaranteed.
 //!
-//! An importer waits only for its own builder's packages, and only until its anchor slot is settled.
+//! An importer waits only for its own builder's packages, and only until their anchor slots are settled.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    time::Duration,
+};
 
 use coreguard_network::TrafficClass;
 use coreguard_protocol::{
@@ -27,9 +31,12 @@ const MAX_COPIED_COUNT: usize = 64;
 
 impl Follower {
     /// Removes from `certified`, which are still candidates, those that import from an uncertified
-    /// package of their slot, or from one that is removed.
-    pub(super) async fn defer_importers(&mut self, certified: &mut Vec<VerifiedGuarantee>) {
-        let slot = self.client.get_current_slot().saturating_sub(self.clock_lead_slots);
+    /// package that is not settled in `slot`, or from one that is removed.
+    pub(super) async fn defer_importers(
+        &mut self,
+        certified: &mut Vec<VerifiedGuarantee>,
+        slot: Slot,
+    ) {
         let first_slot = self.client.parameters().get_settled_anchor_end(slot);
         let mut importers = certified.clone();
         importers.retain(|each| each.anchor_slot() >= first_slot && each.count_imports() > 0);
@@ -37,11 +44,10 @@ impl Follower {
         let Some((min_slot, max_slot)) = anchor_slots.clone().min().zip(anchor_slots.max()) else {
             return;
         };
+        // The exporter of a pipelined importer may be in the previous slot.
+        let min_slot = min_slot.saturating_sub(1);
         self.add_candidates(self.list_at_guarantors(min_slot, max_slot, slot).boxed().await);
-        let mut uncertified =
-            BTreeMap::from_iter(self.candidates.range(ListPosition::from_slot(min_slot)..));
-        certified.iter().for_each(|each| _ = uncertified.remove(&ListPosition::from(each)));
-        let mut exporters = Vec::from_iter(uncertified.into_values().cloned());
+        let mut exporters = self.list_other_candidates(first_slot..Slot::MAX, certified);
         let (batch, mut is_direct) = (certified.clone(), true);
         let mut cached_keys = vec![None; importers.len()];
         while !exporters.is_empty() {
@@ -61,6 +67,42 @@ impl Follower {
         }
     }
 
+    /// Returns those of `certified` that import from an uncertified package that is settled in `slot`,
+    /// and may never get a certificate.
+    pub(super) async fn list_overtaking_importers(
+        &self,
+        certified: &[VerifiedGuarantee],
+        slot: Slot,
+    ) -> Vec<ListPosition> {
+        let settled_end = self.client.parameters().get_settled_anchor_end(slot);
+        let exporters = &self.list_other_candidates(0..settled_end, certified);
+        let importers = certified.iter().filter(|each| each.count_imports() > 0);
+        let checks = Vec::from_iter(importers.map(|importer| {
+            let check = async move {
+                let is_waiting =
+                    self.is_waiting(importer, &mut None, exporters, Some(certified)).await;
+                is_waiting.then(|| ListPosition::from(importer))
+            };
+            check.boxed()
+        }));
+        let results: Vec<_> =
+            stream::iter(checks).buffered(MAX_CONCURRENT_FETCHES).collect().boxed().await;
+        results.into_iter().flatten().collect()
+    }
+
+    /// Returns the candidates of `anchor_slots` that are not in `certified`.
+    fn list_other_candidates(
+        &self,
+        Range { start, end }: Range<Slot>,
+        certified: &[VerifiedGuarantee],
+    ) -> Vec<VerifiedGuarantee> {
+        let positions = BTreeSet::from_iter(certified.iter().map(ListPosition::from));
+        (self.candidates.range(ListPosition::from_slot(start)..ListPosition::from_slot(end)))
+            .filter(|(position, _)| !positions.contains(position))
+            .map(|(_, guarantee)| guarantee.clone())
+            .collect()
+    }
+
     /// Returns whether `importer` imports from one of its builder's `exporters`. Those are uncertified
     /// if there is a `certified_batch`, and otherwise deferred.
     async fn is_waiting(
@@ -71,9 +113,8 @@ impl Follower {
         certified_batch: Option<&[VerifiedGuarantee]>,
     ) -> bool {
         let (client, slot) = (&self.client, importer.anchor_slot());
-        let slots = if certified_batch.is_some() { slot..=slot } else { 0..=slot };
         let mut exporters = Vec::from_iter(exporters);
-        exporters.retain(|each| slots.contains(&each.anchor_slot()));
+        exporters.retain(|each| each.anchor_slot() <= slot);
         if exporters.is_empty() {
             return false;
         }

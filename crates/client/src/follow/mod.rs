@@ -64,7 +64,7 @@ pub struct Follower {
     listed_end: Slot,
     /// Sampled polls leave the anchor slots before this one, which gain no pushes, to complete polls.
     settled_end: Slot,
-    /// For a cursor that has not advanced: polls without a quorum have found every certified package
+    /// For a cursor with an open start: polls without a quorum have found every certified package
     /// before this anchor slot, except those that expired while the follower started.
     scanned_end: Slot,
     /// Where the next reading of the seals of undecided reports starts.
@@ -85,6 +85,7 @@ pub struct Follower {
     /// Those of the last `certified` packages that have another certified report.
     disputed: BTreeSet<ListPosition>,
     is_disputed: bool,
+    is_order_uncertain: bool,
     /// The most anchor slots in the next complete poll.
     max_scope_slots: Slot,
     /// A poll runs only while this is empty.
@@ -116,6 +117,7 @@ impl Client {
             returned: ReturnedPackages::new(cursor.clone()),
             disputed: BTreeSet::new(),
             is_disputed: false,
+            is_order_uncertain: false,
             max_scope_slots: MAX_CORE_SLOTS_PER_POLL,
             cursor,
             candidates: BTreeMap::new(),
@@ -149,11 +151,18 @@ impl Follower {
         self.is_disputed
     }
 
+    /// Returns whether the last package may precede one that it imports from: that one has no
+    /// certificate yet or a later anchor slot, or repeated segments roots leave their order unproven.
+    pub fn is_order_uncertain(&self) -> bool {
+        self.is_order_uncertain
+    }
+
     /// Waits for the next certified package. Those that are already certified come in the order of
     /// their anchor slots, and the others as they are certified. It is cancel-safe.
     ///
     /// Network failures are logged and retried. The only error is [`Error::ExpiredCursor`]: a
-    /// package that may have been certified has expired before the follower could confirm it.
+    /// package that may have been certified has expired before the follower could confirm it, or
+    /// the first slot of a new cursor has expired.
     pub async fn next_package(&mut self) -> Result<VerifiedGuarantee, Error> {
         loop {
             if let Some(guarantee) = self.advance_cursor().await? {
@@ -216,6 +225,11 @@ impl Follower {
             self.cursor.mark_finished(guarantee.into());
             self.returned.insert(guarantee);
             self.is_disputed = self.disputed.remove(&guarantee.into());
+            self.is_order_uncertain = self.certified.uncertain.remove(&guarantee.into());
+            if self.is_order_uncertain {
+                let hash = coreguard_protocol::hex::to_hex(&guarantee.package_hash());
+                tracing::warn!("package {hash} may precede a package that it imports from");
+            }
         }
         let next_slot =
             self.certified.get_lowest_position().map_or(Slot::MAX, |next| next.anchor_slot);
@@ -236,7 +250,7 @@ impl Follower {
             })
         });
         let required_slots = unconfirmed.map(|position| position.anchor_slot).into_iter();
-        let scanned_end = if self.cursor.has_advanced { 0 } else { self.scanned_end };
+        let scanned_end = if self.cursor.is_start_open() { self.scanned_end } else { 0 };
         let required_slot = self.cursor.get_required_slot().map(|slot| slot.max(scanned_end));
         match required_slots.chain(required_slot).min() {
             Some(first_slot) if first_slot < oldest_retained => {
@@ -453,8 +467,8 @@ impl Follower {
         self.returned.remove_finished_slots(&self.cursor);
 
         // Whatever is neither certified nor excluded stays among the cursor's exceptions.
-        // A new cursor has no claim to the packages that expire while it starts.
-        let required_start = if self.cursor.has_advanced { 0 } else { expired_end };
+        // A cursor with an open start has no claim to the packages that expire while it starts.
+        let required_start = if self.cursor.is_start_open() { expired_end } else { 0 };
         let undecided = Vec::from_iter(
             (attested.iter().chain(&doubtful).chain(self.candidates.keys()).copied())
                 .filter(|position| (required_start..closed_end).contains(&position.anchor_slot))
@@ -592,13 +606,17 @@ impl Follower {
         rejected.iter().for_each(|guarantee| self.cursor.mark_finished(guarantee.into()));
         rejected.iter().for_each(|guarantee| _ = self.candidates.remove(&guarantee.into()));
         let accepted_count = accepted.len();
-        self.defer_importers(&mut accepted).boxed().await;
+        let slot = self.client.get_current_slot().saturating_sub(self.clock_lead_slots);
+        self.defer_importers(&mut accepted, slot).boxed().await;
         if accepted.len() < accepted_count {
             self.scatter_deadline = Instant::now() + self.client.parameters().slot_duration();
         }
+        let overtaking = self.list_overtaking_importers(&accepted, slot).boxed().await;
         self.certified = OrderedPackages::fetch(&self.client, &self.cursor, accepted).await;
         self.disputed = disputed;
         self.candidates.retain(|position, _| !self.certified.contains(position));
+        self.certified.uncertain.extend(overtaking);
+        self.certified.mark_importers_by_hash(self.candidates.values());
         Ok(uncertified)
     }
 }

@@ -1,4 +1,4 @@
-//! The order of certified packages: by anchor slot, and within a slot each builder's exporters first.
+//! The order of certified packages: by anchor slot, and within a slot exporters first.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -8,7 +8,7 @@ use coreguard_protocol::{
 };
 use coreguard_recovery::Error::{Expired, InvalidEncoding};
 use coreguard_request::methods::{FindDeletedExporter, SurveyKey};
-use futures::{FutureExt, StreamExt, future::join_all, stream};
+use futures::{FutureExt, StreamExt, stream};
 use tokio::time::{Instant, sleep};
 
 use super::{Cursor, ancestry::Ancestry, get_slot_positions};
@@ -19,15 +19,16 @@ use crate::{
 pub(super) const MAX_CONCURRENT_FETCHES: usize = 32;
 /// The rank of an exporter that counts as preceding its importer. See [`History::rank_exporter`].
 const MAX_EXPORTER_RANK: u8 = 5;
-/// The most keys that are surveyed, and packages that are fetched, to trace the ancestry of one cycle.
-/// Any builder can add to an ancestry, by exporting one of its roots.
-const MAX_TRACED_COUNT: usize = 16;
+/// A lower rank belongs to an exporter that the follower returns after its importer.
+const MIN_PRECEDING_RANK: u8 = 3;
 
 /// Certified packages that have not been returned yet.
 #[derive(Default)]
 pub(super) struct OrderedPackages {
     guarantees: VecDeque<VerifiedGuarantee>,
     positions: BTreeSet<ListPosition>,
+    /// Those that may precede a package that they import from.
+    pub uncertain: BTreeSet<ListPosition>,
 }
 
 /// Packages that are not ordered yet, each with the keys that it imports from.
@@ -56,23 +57,14 @@ impl OrderedPackages {
         guarantees: Vec<VerifiedGuarantee>,
     ) -> Self {
         let mut counts = BTreeMap::<_, usize>::new();
-        let get_groups = |guarantee: &VerifiedGuarantee| {
-            let (slot, core) = (guarantee.anchor_slot(), Some(guarantee.core()));
-            [
-                (slot, None, None),
-                (slot, core, None),
-                (slot, core, Some(guarantee.report().authorizer_hash)),
-            ]
-        };
-        for group in guarantees.iter().flat_map(get_groups) {
-            *counts.entry(group).or_default() += 1;
+        for guarantee in &guarantees {
+            *counts.entry(guarantee.anchor_slot()).or_default() += 1;
         }
+        let is_in_doubt = |guarantee: &VerifiedGuarantee| {
+            counts[&guarantee.anchor_slot()] > 1 && guarantee.count_imports() > 0
+        };
         let entries = guarantees.into_iter().map(|guarantee| {
-            // An authorizer hash covers the core, so it tells builders apart only within one core.
-            let [slot_count, core_count, builder_count] =
-                get_groups(&guarantee).map(|group| counts[&group]);
-            let is_in_doubt =
-                (builder_count > 1 || slot_count > core_count) && guarantee.count_imports() > 0;
+            let is_in_doubt = is_in_doubt(&guarantee);
             async move {
                 let keys = match is_in_doubt {
                     true => fetch_import_keys(client, &guarantee).await,
@@ -84,13 +76,34 @@ impl OrderedPackages {
         let entries = stream::iter(Vec::from_iter(entries));
         let mut pending =
             PendingPackages(entries.buffer_unordered(MAX_CONCURRENT_FETCHES).collect().await);
-        let mut ordered =
-            Self { positions: pending.0.keys().copied().collect(), ..Self::default() };
+        let unfetched =
+            pending.0.iter().filter(|(_, (each, keys))| is_in_doubt(each) && keys.is_empty());
+        let mut ordered = Self {
+            guarantees: VecDeque::new(),
+            positions: pending.0.keys().copied().collect(),
+            uncertain: unfetched.map(|(&position, _)| position).collect(),
+        };
         let history = History { client, cursor, batch: &ordered.positions };
-        while let Some(guarantee) = pending.pop_next(&history).await {
+        while let Some((guarantee, is_proven)) = pending.pop_next(&history).await {
+            ordered.uncertain.extend((!is_proven).then(|| ListPosition::from(&guarantee)));
             ordered.guarantees.push_back(guarantee);
         }
         ordered
+    }
+
+    /// Marks as uncertain each package whose report maps a later one, or one of `unfinished`.
+    pub fn mark_importers_by_hash<'a>(
+        &mut self,
+        unfinished: impl Iterator<Item = &'a VerifiedGuarantee>,
+    ) {
+        let get_mapping = |each: &VerifiedGuarantee| (each.package_hash(), each.segments_root());
+        let mut later = BTreeSet::from_iter(unfinished.map(get_mapping));
+        for guarantee in self.guarantees.iter().rev() {
+            if guarantee.report().sr_lookup.iter().any(|mapping| later.contains(mapping)) {
+                self.uncertain.insert(guarantee.into());
+            }
+            later.insert(get_mapping(guarantee));
+        }
     }
 
     pub fn contains(&self, position: &ListPosition) -> bool {
@@ -109,22 +122,27 @@ impl OrderedPackages {
 }
 
 impl PendingPackages {
-    async fn pop_next(&mut self, history: &History<'_>) -> Option<VerifiedGuarantee> {
+    /// Also returns whether no pending package can be the only exporter of one of its imports.
+    async fn pop_next(&mut self, history: &History<'_>) -> Option<(VerifiedGuarantee, bool)> {
         let lowest = *self.0.keys().next()?;
         let first = (self.0.range(get_slot_positions(lowest.anchor_slot)))
             .map(|(&position, _)| position)
             .find(|&position| self.list_exporters(position, true).is_empty());
-        let position = match first {
-            Some(position) => position,
+        let (position, is_proven) = match first {
+            Some(position) => (position, true),
             None => self.break_cycle(history, lowest).boxed().await,
         };
-        self.0.remove(&position).map(|(guarantee, _)| guarantee)
+        self.0.remove(&position).map(|(guarantee, _)| (guarantee, is_proven))
     }
 
     /// Packages with equal segments roots can appear to import from each other. Such a cycle is broken
     /// at an import by root, since one by package hash is certain, and preferably at one of a root
-    /// that an earlier package has exported too.
-    async fn break_cycle(&self, history: &History<'_>, start: ListPosition) -> ListPosition {
+    /// that an earlier package has exported too. It also returns whether such an export is proven.
+    async fn break_cycle(
+        &self,
+        history: &History<'_>,
+        start: ListPosition,
+    ) -> (ListPosition, bool) {
         let cycle = self.find_chain_end(start, true);
         let others =
             self.0.range(get_slot_positions(start.anchor_slot)).map(|(&position, _)| position);
@@ -140,66 +158,66 @@ impl PendingPackages {
                 }
             }
             if rank == MAX_EXPORTER_RANK {
-                return importer;
+                return (importer, true);
             }
             if rank > best_rank {
                 (best_rank, best_importers) = (rank, Vec::new());
             }
             best_importers.push(importer);
         }
-        match best_importers[..] {
-            [] => self.find_chain_end(cycle[0], false)[0],
-            [importer] => importer,
-            _ => {
-                let candidates = Vec::from_iter(best_importers.iter().map(|&importer| {
-                    self.list_exporters(importer, true).into_iter().map(|(key, _)| key).collect()
-                }));
-                let ancestry = self.trace_ancestry(history, &candidates, start.anchor_slot).await;
-                best_importers[ancestry.find_earliest(&candidates).unwrap_or(0)]
-            }
+        if best_importers.is_empty() {
+            return (self.find_chain_end(cycle[0], false)[0], false);
         }
+        let candidates = Vec::from_iter(best_importers.iter().map(|&importer| {
+            self.list_exporters(importer, true).into_iter().map(|(key, _)| key).collect()
+        }));
+        let ancestry = self.trace_ancestry(history, &candidates, start.anchor_slot).await;
+        let is_proven = best_rank >= MIN_PRECEDING_RANK && ancestry.has_proven(&candidates);
+        (best_importers[ancestry.find_earliest(&candidates).unwrap_or(0)], is_proven)
     }
 
-    /// Follows the keys of `candidates` through the other packages of `anchor_slot`, breadth first.
+    /// Follows the keys of `candidates` through the other packages of `anchor_slot`, until those are
+    /// proven to export all keys of one candidate, or none is left.
+    ///
+    /// Any builder can add to an ancestry, by exporting one of its roots. So the next key is the one
+    /// with the fewest imports on its path, and a package with thousands delays no narrower chain.
     async fn trace_ancestry(
         &self,
         history: &History<'_>,
         candidates: &[BTreeSet<GuaranteeKey>],
         anchor_slot: Slot,
     ) -> Ancestry {
-        let mut visited = BTreeSet::from_iter(candidates.iter().flatten().copied());
-        let mut queue = VecDeque::from_iter(visited.iter().copied());
-        let (mut ancestry, mut remaining_count) = (Ancestry::default(), MAX_TRACED_COUNT);
-        for _ in 0..MAX_TRACED_COUNT {
-            let Some(key) = queue.pop_front() else { break };
+        let mut queue = BTreeSet::from_iter(candidates.iter().flatten().map(|&key| (0, key)));
+        let (mut ancestry, mut visited) = (Ancestry::default(), BTreeSet::new());
+        while !ancestry.has_proven(candidates)
+            && let Some((import_count, key)) = queue.pop_first()
+        {
+            if !visited.insert(key) {
+                continue;
+            }
             let is_chain_start = |exporter: &VerifiedGuarantee| {
                 !may_be_descendant(exporter, anchor_slot)
                     || history.rank_exporter(exporter, anchor_slot) == MAX_EXPORTER_RANK
             };
-            let mut exporters = match self.survey_exporters(history, key, anchor_slot).await {
+            let exporters = match self.survey_exporters(history, key, anchor_slot).await {
                 Exporters::Listed(listed) if !listed.iter().any(is_chain_start) => listed,
                 _ => {
-                    ancestry.exporters.push((key, BTreeSet::new()));
+                    ancestry.add_exporter(key, BTreeSet::new());
                     continue;
                 }
             };
-            let is_unlisted =
-                exporters.is_empty() && !self.0.values().any(|(each, _)| key.is_match(each));
-            if is_unlisted || exporters.len() > remaining_count {
+            if exporters.is_empty() && !self.0.values().any(|(each, _)| key.is_match(each)) {
                 ancestry.incomplete_keys.insert(key);
             }
-            exporters.truncate(remaining_count);
-            remaining_count -= exporters.len();
             for keys in fetch_certified_import_keys(history.client, &exporters).await {
                 if keys.is_empty() {
                     ancestry.incomplete_keys.insert(key);
                 } else {
-                    queue.extend(keys.iter().filter(|&&each| visited.insert(each)));
-                    ancestry.exporters.push((key, keys));
+                    queue.extend(keys.iter().map(|&each| (import_count + keys.len(), each)));
+                    ancestry.add_exporter(key, keys);
                 }
             }
         }
-        ancestry.incomplete_keys.extend(queue);
         ancestry
     }
 
@@ -394,7 +412,7 @@ async fn fetch_certified_import_keys(
             _ => BTreeSet::new(),
         }
     });
-    join_all(fetches).await
+    stream::iter(Vec::from_iter(fetches)).buffered(MAX_CONCURRENT_FETCHES).collect().boxed().await
 }
 
 /// Returns the keys that the package of `guarantee` imports from. It retries until the package

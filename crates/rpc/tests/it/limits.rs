@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use coreguard_client::Client;
 use coreguard_node::RpcSettings;
-use coreguard_protocol::{SEGMENT_LEN, SegmentTreeRoot};
+use coreguard_protocol::{Parameters, SEGMENT_LEN, SegmentTreeRoot};
 use coreguard_rpc::Server;
 use futures::future::{join_all, try_join_all};
 use jam_std_common::RpcClient;
@@ -140,4 +140,22 @@ async fn websocket_stays_open_during_a_slow_upload() {
         stream.write_u8(*byte).await.unwrap();
     }
     read_until(&mut stream, "result").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn subscription_from_an_expired_slot_ends_with_an_error() {
+    let parameters = Parameters {
+        slot_ms: 500,
+        epoch_slots: 4,
+        rotation_slots: 2,
+        retention_slots: 4,
+        ..build_parameters()
+    };
+    let expiry_slot = parameters.get_expiry_slot(1);
+    let test = TestNetwork::start(parameters).await;
+    wait_until(async || test.get_current_slot() > expiry_slot).await;
+    let mut stream = open_websocket(&test.servers[0]).await;
+    let call = build_call("coreguard_subscribePackages", json!([{"cores": [0], "from_slot": 1}]));
+    stream.write_all(&encode_frame(&format!("{:126}", call.to_string()))).await.unwrap();
+    read_until(&mut stream, r#""error":"the cursor is at anchor slot 1, but retention"#).await;
 }

@@ -17,7 +17,7 @@ use coreguard_client::{
 };
 use coreguard_network::{MessageContext, simulation::Link};
 use coreguard_protocol::{
-    ChainView, Public, RootIdentifier, SegmentTreeRoot, Slot, WorkPackageHash, codec,
+    ChainView, Public, RootIdentifier, SegmentTreeRoot, Slot, WorkPackageHash, codec, development,
     messages::{
         ListPosition, ListResponse, MAX_LISTED_GUARANTEES, Seal, SlotList, compute_digest, kind,
     },
@@ -28,7 +28,7 @@ use coreguard_simulation::{
 };
 use tokio::time::{Instant, timeout_at};
 
-use crate::support::*;
+use crate::{guaranteed_parents::ShardSender, support::*};
 
 fn create_cursor(cluster: &Cluster, builder: Option<Public>) -> Cursor {
     Cursor::new(cluster.schedule.network(), PackageFilter { cores: [0, 1].into(), builder }, 0)
@@ -594,8 +594,10 @@ async fn assert_first_of_slot(cluster: &mut Cluster, expected: &TestPackage, rou
     let filter = PackageFilter { cores: [0].into(), builder: None };
     let cursor = Cursor::new(cluster.schedule.network(), filter, expected.signed.anchor_slot);
     let deadline = Instant::now() + cluster.parameters().slot_duration() * 2;
-    let first = timeout_at(deadline, resume_from(cluster, &cursor).next_package()).await;
+    let mut follower = resume_from(cluster, &cursor);
+    let first = timeout_at(deadline, follower.next_package()).await;
     assert_eq!(first.unwrap().unwrap().package_hash(), expected.hash(), "round {round}");
+    assert!(!follower.is_order_uncertain(), "round {round}");
 }
 
 #[test]
@@ -618,10 +620,8 @@ fn cycle_starts_at_the_root_that_another_core_has_exported_first() {
     });
 }
 
-/// An open bug: see `journal/bug-chain-by-root-is-reversed.md`.
 #[test]
-#[should_panic(expected = "`left == right` failed: round")]
-fn cycle_is_ordered_although_its_ancestry_exceeds_the_trace_limit() {
+fn cycle_is_ordered_although_its_ancestry_is_long() {
     run(async |cluster| {
         let build_steps =
             |first: u8| (first..first + 9).map(|state| (1 + u16::from(state % 2), state));
@@ -637,6 +637,72 @@ fn cycle_is_ordered_although_its_ancestry_exceeds_the_trace_limit() {
             certify(cluster, package).await;
         }
         assert_first_of_slot(cluster, &packages[10], round).await;
+    });
+}
+
+#[test]
+fn cycle_whose_start_is_unknown_is_returned_as_uncertain() {
+    run(async |cluster| {
+        // The exporter of the first root is never certified, and the last package descends from it.
+        let packages = prepare_chain(cluster, 0, &[(1, 2), (0, 3), (0, 2), (1, 3)], &[]);
+        let sender = ShardSender::start(cluster);
+        for package in &packages[1..] {
+            sender.push_to_all(cluster, package).await;
+        }
+        let filter = PackageFilter { cores: [0].into(), builder: None };
+        let mut follower =
+            resume_from(cluster, &Cursor::new(cluster.schedule.network(), filter, 0));
+        for is_uncertain in [true, false] {
+            follower.next_package().await.unwrap();
+            assert_eq!(follower.is_order_uncertain(), is_uncertain);
+        }
+    });
+}
+
+#[test]
+fn importer_follows_the_exporter_of_another_builder_on_its_core() {
+    run(async |cluster| {
+        let key = development::get_seed(777).derive_signing_key();
+        let work = PackageBuilder::publish(vec![1].into()).build().unwrap();
+        let signed = work.sign(cluster.schedule.network(), 0, cluster.get_slot(), &key);
+        let exporter = cluster.observer.register(signed);
+        let root = SegmentTreeRoot::from(exporter.exports.root());
+        // The report hashes alone would put the importer first.
+        let importer = (2..=u8::MAX)
+            .map(|state| {
+                cluster.prepare(0, PackageBuilder::publish(vec![state].into()).import(root, 0))
+            })
+            .find(|importer| importer.report.hash() < exporter.report.hash())
+            .unwrap();
+        let sender = ShardSender::start(cluster);
+        for package in [&exporter, &importer] {
+            sender.push_to_all(cluster, package).await;
+        }
+        assert_first_of_slot(cluster, &exporter, 0).await;
+    });
+}
+
+#[test]
+fn first_slot_that_has_expired_is_an_error_also_with_a_third_down() {
+    let mut config = ClusterConfig::new(1, 6);
+    config.parameters.retention_slots = 60;
+    run_with(config, async |cluster| {
+        certify_small(cluster, 0).await;
+        cluster.wait_slots(70).await;
+        let package = certify_small(cluster, 0).await;
+        cluster.wait_slots(30).await;
+        for down_count in [0, 2] {
+            cluster.kill(0..down_count);
+            for first_slot in [0, 1, package.signed.anchor_slot] {
+                let filter = create_cursor(cluster, None).filter().clone();
+                let cursor = Cursor::new(cluster.schedule.network(), filter, first_slot);
+                match resume_from(cluster, &cursor).next_package().await {
+                    Err(Error::ExpiredCursor { first_slot: 1, next_cursor: None, .. }) => {}
+                    Ok(first) if first_slot != 1 && first.package_hash() == package.hash() => {}
+                    result => panic!("first_slot: {first_slot}, result: {result:?}"),
+                }
+            }
+        }
     });
 }
 

@@ -14,13 +14,13 @@ use coreguard_simulation::{Cluster, ClusterConfig, HostIndex, TestPackage};
 use crate::{follow::collect_hashes, support::*};
 
 /// Replaces a validator that guarantees neither core 0 nor core 1, and pushes shards in its name.
-struct ShardSender {
+pub struct ShardSender {
     host: HostIndex,
     endpoint: Endpoint,
 }
 
 impl ShardSender {
-    fn start(cluster: &mut Cluster) -> Self {
+    pub fn start(cluster: &mut Cluster) -> Self {
         let host = cluster.get_guarantors(2)[0];
         Self { host, endpoint: cluster.impersonate(host) }
     }
@@ -44,7 +44,7 @@ impl ShardSender {
         self.push_shards(cluster, package, &cluster.get_pair(package.signed.core)).await;
     }
 
-    async fn push_to_all(&self, cluster: &Cluster, package: &TestPackage) {
+    pub async fn push_to_all(&self, cluster: &Cluster, package: &TestPackage) {
         self.push_shards(cluster, package, &Vec::from_iter(cluster.list_hosts())).await;
     }
 }
@@ -112,9 +112,33 @@ fn importer_waits_only_for_its_own_builder_and_until_its_slot_is_settled() {
         }
         let mut follower = start_follower(cluster);
         assert_eq!(collect_hashes(cluster, &mut follower, 2).await, hashes[..1]);
+        assert!(follower.is_order_uncertain());
         let slot_count = cluster.parameters().get_settled_slot(0);
         assert_eq!(collect_hashes(cluster, &mut follower, slot_count).await, hashes[1..]);
+        assert!(follower.is_order_uncertain());
     });
+}
+
+#[test]
+fn importer_by_root_waits_for_an_exporter_of_an_earlier_slot_or_is_uncertain() {
+    for is_scattered in [true, false] {
+        run_with(ClusterConfig::new(1, 18), async |cluster| {
+            let (sender, exporter) = (ShardSender::start(cluster), prepare_small(cluster, 0));
+            sender.push_to_signers(cluster, &exporter).await;
+            cluster.wait_for_slot(cluster.get_slot() + 1).await;
+            let importer =
+                prepare_importer(cluster, 0, SegmentTreeRoot::from(exporter.exports.root()));
+            sender.push_to_all(cluster, &importer).await;
+            let mut follower = start_follower(cluster);
+            assert_eq!(collect_hashes(cluster, &mut follower, 2).await, []);
+            if is_scattered {
+                sender.push_to_all(cluster, &exporter).await;
+                assert_eq!(follower.next_package().await.unwrap().package_hash(), exporter.hash());
+            }
+            assert_eq!(follower.next_package().await.unwrap().package_hash(), importer.hash());
+            assert_eq!(follower.is_order_uncertain(), !is_scattered);
+        });
+    }
 }
 
 #[test]
