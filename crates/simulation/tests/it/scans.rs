@@ -32,15 +32,17 @@ async fn count_reads(cluster: &Cluster, slot_count: u32) -> u64 {
 #[test]
 fn start_does_not_read_the_history_again() {
     run_with(ClusterConfig::new(1, 6), async |cluster| {
-        let package_count = certify_series(cluster, 200).await.len() as u64;
-        cluster.wait_slots(140).await;
-        let idle_count = count_reads(cluster, 20).await;
-        cluster.restart([0]).await;
-        let read_count = count_reads(cluster, 20).await;
-        assert!(
-            read_count < idle_count + package_count / 2,
-            "{read_count} reads after a start with {package_count} packages, and {idle_count} before"
-        );
+        let mut start_costs = Vec::new();
+        for added_count in [100, 400] {
+            certify_series(cluster, added_count).await;
+            cluster.wait_slots(140).await;
+            let idle_count = count_reads(cluster, 20).await;
+            cluster.restart([0]).await;
+            start_costs.push(count_reads(cluster, 20).await.saturating_sub(idle_count));
+        }
+        println!("reads of a start with 100 and with 500 packages: {start_costs:?}");
+        // Each scan of the history costs one read per package.
+        assert!(start_costs[1] < start_costs[0] + 200);
     });
 }
 
