@@ -156,8 +156,7 @@ impl Holdings {
         }
         let Some(start_height) = self.start_height else { return Permission::Unknown };
         // Until this key's term starts, its predecessor makes statements on heads that may be later.
-        let is_term_final =
-            parameters.get_epoch_index(self.term_start) < state.get_schedule_end_epoch();
+        let is_term_final = is_record_final(state, self.term_start);
         let settled_end = parameters.get_settled_anchor_end(state.get_slot().max(self.term_start));
         // An earlier process may have made another statement on the head at `start_height`.
         let is_unsealed = self.seals.as_ref().is_some_and(|(seal_height, sealed_ends)| {
@@ -233,7 +232,9 @@ impl Holdings {
         term_end: Slot,
         find_shard: impl Fn(&Entry) -> Option<bool>,
     ) -> Option<BTreeSet<Entry>> {
-        if state.get_settled_end() < term_end
+        // Until the successor's record is final, this key votes, so its statements permit assurances.
+        if !is_record_final(state, term_end)
+            || state.get_settled_end() < term_end
             || self.known_end < term_end
             || !self.is_head_confirmed()
             || self.needs_inherited(state)
@@ -254,6 +255,11 @@ impl Holdings {
     ) -> impl Iterator<Item = (&Entry, &Duration)> {
         self.entries.range(range)
     }
+}
+
+/// Returns whether the schedule record that covers `slot` is final.
+fn is_record_final(state: &State, slot: Slot) -> bool {
+    state.parameters().get_epoch_index(slot) < state.get_schedule_end_epoch()
 }
 
 fn is_undecided(state: &State, entry: &Entry) -> bool {

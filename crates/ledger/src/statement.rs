@@ -1,6 +1,6 @@
 //! What a voter says about the shards that it holds, and the tally of those statements.
 
-use std::{collections::BTreeMap, iter};
+use std::{collections::BTreeMap, hash, iter};
 
 use coreguard_protocol::{
     CoreIndex, Hash, Parameters, Slot,
@@ -37,6 +37,13 @@ impl<T: Copy> Runs<T> {
     }
 }
 
+// `Compact` has no `Hash`.
+impl<T: hash::Hash> hash::Hash for Runs<T> {
+    fn hash<H: hash::Hasher>(&self, hasher: &mut H) {
+        self.0.iter().for_each(|(value, count)| (value, count.0).hash(hasher));
+    }
+}
+
 impl<T: PartialEq> FromIterator<T> for Runs<T> {
     fn from_iter<I: IntoIterator<Item = T>>(values: I) -> Self {
         let mut runs: Vec<(T, Compact<u16>)> = Vec::new();
@@ -54,7 +61,7 @@ impl<T: PartialEq> FromIterator<T> for Runs<T> {
 ///
 /// It *seals* a slot of a core if the voter's index has assured no unregistered report of that slot,
 /// and never will. Most statements seal all settled slots, and so are equal.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode)]
 pub struct Statement {
     /// One claim for each entry that the head lists.
     pub claims: Runs<Claim>,

@@ -1,0 +1,7 @@
+//! Tests of the ledger through its public interface. `journal/ledger-model.md` has their method.
+
+// The helpers of tests are not covered by `allow-unwrap-in-tests`.
+#![allow(clippy::unwrap_used)]
+
+mod fixture;
+mod report_model;
