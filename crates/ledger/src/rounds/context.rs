@@ -1,12 +1,15 @@
 //! What the voter and the leader of one height share during a call.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use coreguard_protocol::{Public, ValIndex};
 use rand_chacha::ChaCha8Rng;
 
 use super::{Effects, Host, Recipient, Record, View};
-use crate::{Ballot, Envelope, KeyAnnouncement, Message, Round, State, Subject, VoterSecret};
+use crate::{
+    Ballot, Certificate, Envelope, KeyAnnouncement, Message, Round, State, Subject, VoterSecret,
+    keys::Payload,
+};
 
 pub struct Identity {
     pub secret: VoterSecret,
@@ -21,11 +24,19 @@ pub struct Outbox {
     pub rng: ChaCha8Rng,
     /// The raw time and the network's time when the last height began.
     pub clock_sample: Option<(Duration, Duration)>,
+    /// The voters that have sent an invalid certificate, which no correct one does.
+    forgers: BTreeSet<Public>,
 }
 
 impl Outbox {
     pub fn new(rng: ChaCha8Rng) -> Self {
-        Self { effects: Effects::default(), own_messages: Vec::new(), rng, clock_sample: None }
+        Self {
+            effects: Effects::default(),
+            own_messages: Vec::new(),
+            rng,
+            clock_sample: None,
+            forgers: BTreeSet::new(),
+        }
     }
 }
 
@@ -64,6 +75,23 @@ impl<'a> Context<'a> {
 
     pub fn create_ballot(&self, round: Round, subject: Subject) -> Ballot {
         Ballot { parent_hash: self.state.hash(), round, subject }
+    }
+
+    /// Returns whether `certificate` is valid for the next block. `payload` must be that of its ballot.
+    /// An invalid one can cost a check of each signature, so its `sender` gets no further check.
+    pub fn verify_certificate(
+        &mut self,
+        sender: Public,
+        certificate: &Certificate,
+        payload: &Payload,
+    ) -> bool {
+        let forgers = &mut self.outbox.forgers;
+        if certificate.ballot.parent_hash != self.state.hash() || forgers.contains(&sender) {
+            return false;
+        }
+        let is_valid = certificate.is_valid_for_payload(self.state.voters(), payload);
+        forgers.extend((!is_valid).then_some(sender));
+        is_valid
     }
 
     pub fn log_record(&mut self, record: Record) {

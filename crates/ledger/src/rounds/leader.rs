@@ -1,8 +1,13 @@
 //! The leader's part in one round.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use coreguard_protocol::ValIndex;
+use rand::seq::SliceRandom;
 
 use super::{
     candidate::Candidate,
@@ -15,11 +20,13 @@ use crate::{
     collector::SignatureCollector,
 };
 
-/// The highest lock that a voter has shown.
+/// A lock that voters have shown.
 struct Lock {
     prevotes: Certificate,
     /// `None` until one of the voters that are locked on it has sent it.
     candidate: Option<Arc<Candidate>>,
+    /// Those of them that have not been asked for the block.
+    holders: Vec<ValIndex>,
     request_count: usize,
 }
 
@@ -41,7 +48,12 @@ pub struct Leader {
     collection_end: Duration,
     contributors: BTreeSet<ValIndex>,
     proposer: Proposer,
-    lock: Option<Lock>,
+    /// By round. A faulty voter can show a lock and withhold its block, so lower ones are kept too.
+    locks: BTreeMap<Round, Lock>,
+    /// The voters whose reply to [`Message::GetBlock`] is outstanding.
+    asked_voters: BTreeSet<ValIndex>,
+    /// The time until which the leader waits for those replies.
+    fetch_end: Option<Duration>,
     voting: Option<Voting>,
 }
 
@@ -59,7 +71,9 @@ impl Leader {
             collection_end: context.now + get_collection_time(round),
             contributors: BTreeSet::new(),
             proposer: Proposer::default(),
-            lock: None,
+            locks: BTreeMap::new(),
+            asked_voters: BTreeSet::new(),
+            fetch_end: None,
             voting: None,
         }
     }
@@ -88,29 +102,38 @@ impl Leader {
     }
 
     fn add_lock(&mut self, context: &mut Context, index: ValIndex, prevotes: Certificate) {
-        let ballot = prevotes.ballot;
-        let Subject::Prevote(hash) = ballot.subject else { return };
-        if self.lock.as_ref().is_none_or(|lock| lock.prevotes.ballot.round < ballot.round)
-            && ballot.round < self.round
-            && ballot.parent_hash == context.state.hash()
-            && prevotes.is_valid(context.state.voters())
-        {
-            self.lock = Some(Lock { prevotes, candidate: None, request_count: 0 });
+        let (ballot, sender) = (prevotes.ballot, context.state.voters().get_validator(index));
+        if !matches!(ballot.subject, Subject::Prevote(_)) || ballot.round >= self.round {
+            return;
         }
-        // A faulty voter can show a lock and withhold its block, so further ones are asked.
-        if let Some(lock) = &mut self.lock
-            && lock.prevotes.ballot == ballot
-            && lock.candidate.is_none()
-            && lock.request_count <= 2 * (self.round as usize + 1)
-        {
-            lock.request_count += 1;
-            context.send_to_voter(index, Message::GetBlock(hash));
+        if let Some(lock) = self.locks.get_mut(&ballot.round) {
+            lock.holders.extend((lock.prevotes.ballot == ballot).then_some(index));
+        } else if context.verify_certificate(sender, &prevotes, &ballot.to_payload()) {
+            let lock = Lock { prevotes, candidate: None, holders: vec![index], request_count: 0 };
+            self.locks.insert(ballot.round, lock);
         }
     }
 
-    pub fn add_locked_block(&mut self, context: &Context, block: Block) {
-        if let Some(Lock { prevotes, candidate: candidate @ None, .. }) = &mut self.lock
-            && prevotes.ballot.subject == Subject::Prevote(block.header.compute_hash())
+    /// Asks for the blocks of the locks above the highest one whose block is known. The holders are
+    /// drawn at random, since faulty ones can be the first to contribute in every round.
+    fn request_locked_blocks(&mut self, context: &mut Context) {
+        let max_request_count = 2 * (self.round as usize + 1);
+        for lock in self.locks.values_mut().rev().take_while(|lock| lock.candidate.is_none()) {
+            let Subject::Prevote(hash) = lock.prevotes.ballot.subject else { continue };
+            lock.holders.shuffle(&mut context.outbox.rng);
+            for index in lock.holders.drain(..).take(max_request_count - lock.request_count) {
+                lock.request_count += 1;
+                self.asked_voters.insert(index);
+                context.send_to_voter(index, Message::GetBlock(hash));
+            }
+        }
+    }
+
+    pub fn add_locked_block(&mut self, context: &Context, index: ValIndex, block: Block) {
+        let subject = Subject::Prevote(block.header.compute_hash());
+        if self.asked_voters.remove(&index)
+            && let Some(Lock { candidate: candidate @ None, .. }) =
+                self.locks.values_mut().rfind(|lock| lock.prevotes.ballot.subject == subject)
             && let Ok(transition) = context.state.apply_certified_block(&block)
         {
             *candidate = Some(Candidate::new(block, transition));
@@ -154,15 +177,20 @@ impl Leader {
         if context.now < start_time {
             return Some(start_time);
         }
-        let (candidate, justification) = match &self.lock {
-            Some(Lock { prevotes, candidate: Some(candidate), .. }) => {
-                (candidate.clone(), Some(prevotes.clone()))
+        self.request_locked_blocks(context);
+        if self.locks.values().next_back().is_some_and(|lock| lock.candidate.is_none()) {
+            let fetch_end =
+                *self.fetch_end.get_or_insert(context.now + get_collection_time(self.round));
+            if context.now < fetch_end {
+                return Some(fetch_end);
             }
-            // A lock whose block nobody sends in time is that of a faulty voter, which refuses anyway.
-            Some(_) if context.now < self.collection_end + get_collection_time(self.round) => {
-                return Some(self.collection_end + get_collection_time(self.round));
-            }
-            _ => match self.proposer.build_block(context, self.round) {
+        }
+        // A lock whose block nobody sends in time is that of a faulty voter, which refuses anyway.
+        let highest = (self.locks.values().rev())
+            .find_map(|lock| Some((lock.candidate.clone()?, lock.prevotes.clone())));
+        let (candidate, justification) = match highest {
+            Some((candidate, prevotes)) => (candidate, Some(prevotes)),
+            None => match self.proposer.build_block(context, self.round) {
                 Some(candidate) => (candidate, None),
                 None => return Some(context.now + POLL_INTERVAL),
             },

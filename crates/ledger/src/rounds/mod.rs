@@ -24,7 +24,7 @@ mod voter;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use coreguard_protocol::{Network, Public, Roster};
+use coreguard_protocol::{Network, Public, Roster, codec::Encode};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
@@ -37,6 +37,10 @@ use crate::{
     BlockError, Certificate, CertifiedBlock, Envelope, Message, Origin, Position, Round, Snapshot,
     State, Subject, Transition, VoterSecret,
 };
+
+/// The longest message that waits for the next head. It admits a proposal of a full list, and bounds
+/// what a third of 1,023 voters can make a validator keep to 45 MB.
+const MAX_EARLY_MESSAGE_LEN: usize = 128 << 10;
 
 /// What proves the head.
 enum Basis {
@@ -180,7 +184,8 @@ impl Replica {
             let state = self.view.state.read();
             let is_voter =
                 state.as_ref().is_some_and(|state| state.voters().find_index(&sender).is_some());
-            if is_next && is_voter && !is_probe {
+            if is_next && is_voter && !is_probe && envelope.encoded_size() <= MAX_EARLY_MESSAGE_LEN
+            {
                 self.early_messages.insert(sender, envelope);
             }
         }

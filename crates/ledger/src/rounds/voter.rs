@@ -146,12 +146,12 @@ impl Voter {
                     proposal.assembly.add_entries(context, sender, hash, entries);
                 }
             }
-            (Message::Block(block), _) => {
+            (Message::Block(block), Some(index)) => {
                 match (&mut self.round.proposal, &mut self.round.leader) {
                     (Some(proposal), _) if proposal.leader == sender => {
                         proposal.assembly.add_block(context, *block)
                     }
-                    (_, Some(leader)) => leader.add_locked_block(context, *block),
+                    (_, Some(leader)) => leader.add_locked_block(context, index, *block),
                     _ => {}
                 }
             }
@@ -263,14 +263,14 @@ impl Voter {
                         .certificate
                         .as_ref()
                         .is_some_and(|known| known.ballot == certificate.ballot)
-                        || self.is_valid(context, certificate))
+                        || self.is_valid(context, leader, certificate))
             },
         );
         let is_justified = |certificate: &Certificate| {
             let Ballot { round: justified_round, subject, .. } = certificate.ballot;
             justified_round < round
                 && subject == Subject::Prevote(hash)
-                && self.is_valid(context, certificate)
+                && self.is_valid(context, leader, certificate)
         };
         if !is_leader || !justification.as_ref().is_none_or(is_justified) {
             return;
@@ -375,7 +375,7 @@ impl Voter {
             Subject::Prevote(_) => round == self.get_round() && self.round.prevotes.is_none(),
             Subject::Precommit(_) => true,
         };
-        if !is_news || !self.is_valid(context, &certificate) {
+        if !is_news || !self.is_valid(context, sender, &certificate) {
             return;
         }
         match subject {
@@ -403,15 +403,13 @@ impl Voter {
         self.start_round(context);
     }
 
-    fn is_valid(&self, context: &Context, certificate: &Certificate) -> bool {
-        let voters = context.state.voters();
-        certificate.ballot.parent_hash == context.state.hash()
-            && match &self.signed_ballot {
-                Some((ballot, payload)) if *ballot == certificate.ballot => {
-                    certificate.is_valid_for_payload(voters, payload)
-                }
-                _ => certificate.is_valid(voters),
+    fn is_valid(&self, context: &mut Context, sender: Public, certificate: &Certificate) -> bool {
+        match &self.signed_ballot {
+            Some((ballot, payload)) if *ballot == certificate.ballot => {
+                context.verify_certificate(sender, certificate, payload)
             }
+            _ => context.verify_certificate(sender, certificate, &certificate.ballot.to_payload()),
+        }
     }
 
     fn find_candidate(&self, context: &Context, hash: Hash) -> Option<Arc<Candidate>> {

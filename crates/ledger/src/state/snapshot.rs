@@ -105,7 +105,9 @@ impl Snapshot {
 
     fn build_state(&self, network: Arc<Network>, keys: KeyTable) -> Result<State, BlockError> {
         let parameters = network.parameters();
+        // The rosters are used before the rest of the header is compared.
         if !self.schedule.is_consistent()
+            || self.schedule.get_hash() != self.header.schedule_hash
             || self.cores.len() != usize::from(parameters.core_count())
             || !self.cores.iter().all(|(_, events)| events.is_well_formed())
         {

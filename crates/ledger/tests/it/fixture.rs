@@ -1,11 +1,14 @@
 //! A small network with all of its secret keys.
 
-use std::{net::SocketAddr, sync::Arc, time::Duration};
+use std::{net::SocketAddr, ops::Range, sync::Arc, time::Duration};
 
-use coreguard_ledger::{Body, Entry, Origin, State, Transition, VoterSecret};
+use coreguard_ledger::{
+    Ballot, Block, Body, Certificate, CertifiedBlock, Entry, Origin, Signatures, State, Subject,
+    Transition, VoterSecret,
+};
 use coreguard_protocol::{
     CoreIndex, EpochIndex, Network, Parameters, Roster, ScheduleRecord, Seed, SignedRecord, Slot,
-    ValIndex, Validator,
+    ValIndex, Validator, codec::Encode,
 };
 
 pub const SLOT_MS: u64 = 1_000;
@@ -90,4 +93,29 @@ pub fn extend_state(state: &State, slot: Slot, body: Body) -> Option<State> {
     let time_ms = u64::from(slot) * SLOT_MS;
     let draft = state.draft_block(time_ms, *state.get_running_range(time_ms).end(), body).ok()?;
     Some(commit_transition(state, &draft.finish().ok()?.1))
+}
+
+/// Returns the Ed25519 signatures of `message` by the validators at `indices`.
+pub fn sign_message(message: &[u8], indices: Range<ValIndex>) -> Signatures {
+    let sign = |index| (index, create_seed(index).derive_signing_key().sign(message));
+    Signatures { aggregate: None, individual: indices.map(sign).collect() }
+}
+
+/// Returns `ballot` with the signatures of the first `signer_count` validators.
+pub fn certify_ballot(ballot: Ballot, signer_count: ValIndex) -> Certificate {
+    let message = (b"coreguard_ledger_vote", ballot).encode();
+    Certificate { ballot, signatures: sign_message(&message, 0..signer_count) }
+}
+
+/// Returns `block` with the precommits of the first `signer_count` validators.
+pub fn finalize_block(block: Block, signer_count: ValIndex) -> Arc<CertifiedBlock> {
+    let subject = Subject::Precommit(block.header.compute_hash());
+    let ballot = Ballot { parent_hash: block.header.parent_hash, round: 0, subject };
+    CertifiedBlock { block, certificate: certify_ballot(ballot, signer_count) }.into()
+}
+
+/// Returns a block on `state` at `time_ms`.
+pub fn create_block(state: &State, time_ms: u64, body: Body) -> Block {
+    let draft = state.draft_block(time_ms, *state.get_running_range(time_ms).end(), body);
+    draft.unwrap().finish().unwrap().0
 }

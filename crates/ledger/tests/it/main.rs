@@ -3,5 +3,10 @@
 // The helpers of tests are not covered by `allow-unwrap-in-tests`.
 #![allow(clippy::unwrap_used)]
 
+mod blocks;
+mod correct_leaders;
 mod fixture;
+mod node;
 mod report_model;
+mod round_rules;
+mod schedules;

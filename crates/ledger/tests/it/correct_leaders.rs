@@ -1,0 +1,141 @@
+//! What correct leaders put in blocks, on a network without delay or loss.
+
+use std::{collections::VecDeque, ops::Range, time::Duration};
+
+use coreguard_ledger::{
+    CertifiedBlock, Envelope, MAX_LISTED_ENTRIES, Message, Recipient, Status, VoterSignature,
+};
+use coreguard_protocol::{CoreIndex, Slot, ValIndex};
+
+use crate::{
+    fixture::{Fixture, SLOT_MS, create_entry},
+    node::Node,
+};
+
+const START_SLOT: Slot = 100;
+const TICK: Duration = Duration::from_millis(100);
+
+struct Cluster {
+    fixture: Fixture,
+    nodes: Vec<Node>,
+    now: Duration,
+    /// The rate of the slewed clocks, relative to the raw clock.
+    clock_rate: f64,
+}
+
+impl Cluster {
+    fn new(validator_count: ValIndex, retention_slots: Slot, uses_bls_keys: bool) -> Self {
+        let mut fixture = Fixture::new(validator_count, retention_slots);
+        fixture.origin.retention_time_ms = u64::from(START_SLOT) * SLOT_MS;
+        let nodes = (0..validator_count).map(|index| Node::new(&fixture, index, uses_bls_keys));
+        let mut cluster =
+            Self { nodes: nodes.collect(), fixture, now: Duration::ZERO, clock_rate: 1.0 };
+        for node in &mut cluster.nodes {
+            node.replica.advance(&node.host);
+            node.confirm_head();
+        }
+        cluster
+    }
+
+    fn store_shards(&mut self, core: CoreIndex, anchor_slot: Slot, numbers: Range<u32>) {
+        for entry in numbers.map(|number| create_entry(core, anchor_slot, number)) {
+            self.nodes.iter_mut().for_each(|node| node.store_shard(entry));
+        }
+    }
+
+    /// Runs until the next block is final. `alter_message` gets each message and its sender's index.
+    fn finalize_block(
+        &mut self,
+        mut alter_message: impl FnMut(usize, &mut Message),
+    ) -> CertifiedBlock {
+        let (deadline, mut last) = (self.now + Duration::from_secs(10), None);
+        while last.is_none() {
+            self.now += TICK;
+            assert!(self.now < deadline, "no block has become final");
+            let time = self.now.mul_f64(self.clock_rate);
+            let mut queue = VecDeque::<(usize, Option<(usize, Envelope)>)>::new();
+            queue.extend((0..self.nodes.len()).map(|index| (index, None)));
+            while let Some((index, delivery)) = queue.pop_front() {
+                let (node, secrets) = (&mut self.nodes[index], &self.fixture.secrets);
+                (node.host.monotonic_time, node.host.raw_time) = (time, self.now);
+                node.host.network_time = Some(Duration::from_secs(START_SLOT.into()) + time);
+                if let Some((sender, envelope)) = delivery {
+                    node.replica.handle_message(&node.host, secrets[sender].public(), envelope);
+                }
+                node.replica.advance(&node.host);
+                let mut effects = node.replica.take_effects();
+                last = last.or(effects.blocks.pop());
+                for (recipient, mut envelope) in effects.messages {
+                    alter_message(index, &mut envelope.message);
+                    let others = (0..secrets.len()).filter(|&other| match &recipient {
+                        Recipient::One(key) => *key == secrets[other].public(),
+                        Recipient::All(_) => other != index,
+                    });
+                    queue.extend(others.map(|other| (other, Some((index, envelope.clone())))));
+                }
+            }
+        }
+        CertifiedBlock::clone(&last.unwrap().block)
+    }
+}
+
+#[test]
+fn invalid_bls_vote_is_left_out_of_the_certificate() {
+    let mut cluster = Cluster::new(15, 1 << 20, true);
+    cluster.finalize_block(|_, _| {});
+    let mut first_signature = None::<VoterSignature>;
+    for liar_index in 0..15 {
+        let mut is_altered = false;
+        let block = cluster.finalize_block(|index, message| {
+            if let Message::Vote(_, signature) = message {
+                let stale = first_signature.get_or_insert_with(|| signature.clone());
+                if index == liar_index && stale != signature {
+                    (*signature, is_altered) = (stale.clone(), true);
+                }
+            }
+        });
+        let (ballot, signatures) = (block.certificate.ballot, block.certificate.signatures);
+        assert_eq!((ballot.round, signatures.individual.len()), (0, 0));
+        assert!(!is_altered || signatures.iterate_signers().all(|i| usize::from(i) != liar_index));
+    }
+}
+
+#[test]
+fn flood_and_backlog_do_not_delay_a_new_report() {
+    let mut cluster = Cluster::new(9, 1 << 20, false);
+    cluster.store_shards(0, START_SLOT, 0..3 * MAX_LISTED_ENTRIES as u32);
+    (0..3).for_each(|core| cluster.store_shards(core, 10, 0..2 * MAX_LISTED_ENTRIES as u32));
+    cluster.finalize_block(|_, _| {});
+    cluster.store_shards(2, START_SLOT, 0..1);
+    let entry = create_entry(2, START_SLOT, 0);
+    for expected in [Status::Pending, Status::Certified] {
+        let entries = cluster.finalize_block(|_, _| {}).block.body.entries;
+        assert_eq!(cluster.nodes[0].read_state(|state| state.get_status(&entry)), expected);
+        assert!(entries.iter().filter(|entry| entry.anchor_slot == 10).count() >= 1_024);
+    }
+}
+
+#[test]
+fn report_that_only_some_voters_hold_is_forwarded_and_dropped() {
+    let mut cluster = Cluster::new(9, 1 << 20, false);
+    let anchor_slot = 10;
+    // No leader holds the reports of the others.
+    cluster
+        .nodes
+        .iter_mut()
+        .for_each(|node| node.store_shard(create_entry(1, anchor_slot, node.index.into())));
+    (0..4).for_each(|_| drop(cluster.finalize_block(|_, _| {})));
+    let (closed_end, entry_count) =
+        cluster.nodes[0].read_state(|state| (state.header().closed_end, state.count_entries()));
+    assert!(closed_end > anchor_slot && entry_count == 0, "{closed_end} and {entry_count}");
+}
+
+#[test]
+fn slewed_clocks_do_not_shorten_retention() {
+    let mut cluster = Cluster::new(6, 240, false);
+    cluster.clock_rate = 13.0 / 12.0;
+    while cluster.finalize_block(|_, _| {}).block.header.retained_start <= START_SLOT {}
+    let lifetime = cluster.fixture.network.parameters().get_expiry_slot(0);
+    let elapsed = cluster.now.as_secs() as Slot;
+    assert!((lifetime..lifetime + 8).contains(&elapsed), "{elapsed} s, not {lifetime} s");
+}
