@@ -275,13 +275,30 @@ fn clock_jump_shortens_retention_by_at_most_eight_slots() {
     }
 }
 
+/// Returns the statement of a voter that has scanned `entries`, and whose store answers `has_shard`.
+fn make_statement(state: &State, entries: &[Entry], has_shard: bool) -> Statement {
+    let mut holdings = Holdings::default();
+    holdings.set_term_start(0);
+    holdings.finish_scan(entries.iter().copied(), Slot::MAX);
+    holdings.draft_statement(state).complete(|_| Some(has_shard))
+}
+
+#[test]
+fn unsettled_entry_is_not_denied() {
+    let (state, _) = create_pending_state(&Fixture::new(6, 1 << 20), ANCHOR_SLOT);
+    assert!(make_statement(&state, &[], false).claims.iterate_values().eq([Claim::Unknown]));
+}
+
+#[test]
+fn repaired_shard_of_a_pending_entry_is_held() {
+    let (state, _) = create_pending_state(&Fixture::new(6, 1 << 20), SETTLED_SLOT);
+    assert!(make_statement(&state, &[], true).claims.iterate_values().eq([Claim::Held]));
+}
+
 #[test]
 fn shard_of_a_closed_slot_does_not_delay_a_seal() {
     let (state, _) = create_pending_state(&Fixture::new(6, 1 << 20), SETTLED_SLOT);
     let state = apply_groups(&state, vec![create_group(&state, Claim::Held, 50, 0..5)]).unwrap();
-    let mut holdings = Holdings::default();
-    holdings.set_term_start(0);
-    holdings.finish_scan([create_entry(0, 49, 1)], Slot::MAX);
-    let statement = holdings.draft_statement(&state).complete(|_| Some(false));
+    let statement = make_statement(&state, &[create_entry(0, 49, 1)], false);
     assert!(statement.lagging_cores.iterate_values().eq([false; 2]));
 }

@@ -215,6 +215,19 @@ fn precommit_needs_prevotes_of_its_round_and_block() {
 }
 
 #[test]
+fn voter_shows_its_lock_to_the_next_leader() {
+    let mut script = Script::new();
+    script.lock_block(1, 0);
+    let certificate = script.create_certificate(2, Subject::RoundChange(1));
+    let effects = script.send_message(1, Message::Certificate(certificate.into()));
+    let lock = effects.messages.into_iter().find_map(|(_, envelope)| match envelope.message {
+        Message::Contribution(contribution) => contribution.lock,
+        _ => None,
+    });
+    assert_eq!(lock, Some(script.create_prevotes(1, 0)));
+}
+
+#[test]
 fn only_the_named_leader_proposes() {
     let mut script = Script::new();
     let proposal = script.create_proposal(1, &script.blocks[0], None);
