@@ -105,8 +105,10 @@ pub struct Ledger {
     /// The validators that have claimed a later head, and what wakes the tasks that fetch it.
     sync_peers: Mutex<BTreeSet<Public>>,
     sync_signal: Notify,
-    /// A peer has one request in progress, which bounds `commands`.
-    requests: PeerTurns,
+    /// A peer has one message in progress, which bounds `commands`.
+    deliveries: PeerTurns,
+    /// A peer has one long reply in progress, from its creation until the transport has taken it.
+    queries: PeerTurns,
     /// A reply that copies the state is built for one peer at a time.
     large_replies: Semaphore,
     /// Set once the driver has opened its files.
@@ -128,7 +130,8 @@ impl Ledger {
             predecessor: Mutex::default(),
             sync_peers: Mutex::default(),
             sync_signal: Notify::new(),
-            requests: PeerTurns::default(),
+            deliveries: PeerTurns::default(),
+            queries: PeerTurns::default(),
             large_replies: Semaphore::new(1),
             events: SetOnce::new(),
             flush_signal: Notify::new(),

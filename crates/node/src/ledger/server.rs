@@ -7,10 +7,14 @@ use coreguard_ledger::{Host, MAX_REQUEST_LEN, Position, Request, Update};
 use coreguard_network::TrafficClass;
 use coreguard_protocol::{Hash, Reason, Slot, codec, messages::MAX_SMALL_MESSAGE_LEN};
 use coreguard_runtime::{Pool, run_blocking};
+use futures::TryFutureExt;
 use tokio::sync::oneshot;
 
 use super::{Command, Ledger, Query};
-use crate::request::{Call, Request as Stream, RequestError};
+use crate::{
+    request::{Call, Request as Stream, RequestError},
+    timing::PEER_REQUEST_TIMEOUT,
+};
 
 impl Ledger {
     /// Only validators are served. After a halt, the voters may be older than those of the mesh.
@@ -27,26 +31,40 @@ impl Ledger {
         let request = call.receive_limited(MAX_REQUEST_LEN).await?;
         // Only a message of the rounds is long, and the driver decodes that.
         let decoded = (request.len() <= MAX_SMALL_MESSAGE_LEN).then(|| codec::decode(&request));
-        let reply = match decoded.transpose()? {
+        // The driver may be blocked on its disk, and a request that waits keeps a stream of its peer.
+        match decoded.transpose()? {
             Some(Request::Deliver(_)) | None => {
                 let deliver =
                     async || self.run_command(|done| Command::Deliver(peer.0, request, done)).await;
-                let _ = self.requests.run(peer, deliver).await;
+                // The driver sends no reply to this command.
+                let _ = self.deliveries.run_or_refuse(peer, PEER_REQUEST_TIMEOUT, deliver).await?;
                 call.finish();
-                return Ok(());
+                Ok(())
             }
-            Some(Request::GetHead) => codec::encode(&self.get_position()),
-            Some(Request::GetUpdate(position, hash)) => self.encode_update(position, hash).await?,
-            Some(Request::GetInherited(term_start)) => self
-                .encode_inherited(term_start)
-                .await
-                .inspect_err(|_| self.request_sync([peer.0]))?,
+            Some(Request::GetHead) => call.reply(&codec::encode(&self.get_position())).await,
+            Some(Request::GetUpdate(position, hash)) => {
+                self.serve_query(call, self.encode_update(position, hash)).await
+            }
+            Some(Request::GetInherited(term_start)) => {
+                let reply = self.encode_inherited(term_start);
+                self.serve_query(call, reply.inspect_err(|_| self.request_sync([peer.0]))).await
+            }
             Some(Request::GetEvents(queries)) => {
                 call.request.sender.set_class(TrafficClass::Background);
-                self.encode_events(queries).await?
+                self.serve_query(call, self.encode_events(queries)).await
             }
-        };
-        call.reply(&reply).await
+        }
+    }
+
+    /// Creates and sends `reply` after the earlier replies to the same peer.
+    async fn serve_query(
+        &self,
+        call: Call<'_, Query>,
+        reply: impl Future<Output = Result<Bytes, Reason>>,
+    ) -> Result<(), RequestError> {
+        let peer = call.request.peer;
+        let send_reply = async || call.reply(&reply.await?).await;
+        self.queries.run_or_refuse(peer, PEER_REQUEST_TIMEOUT, send_reply).await?
     }
 
     /// Returns the driver's reply to the command that `create_command` makes.

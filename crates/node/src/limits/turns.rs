@@ -1,7 +1,9 @@
 //! Work of which each peer may have one item in progress.
 
-use coreguard_protocol::PeerId;
-use tokio::sync::Mutex;
+use std::time::Duration;
+
+use coreguard_protocol::{PeerId, Reason};
+use tokio::{sync::Mutex, time::timeout};
 
 use super::per_peer::PerPeer;
 
@@ -15,5 +17,17 @@ impl PeerTurns {
         let entry = self.0.get_or_insert_with(peer, Mutex::default);
         let _turn = entry.lock().await;
         work().await
+    }
+
+    /// As [`Self::run`], but refuses `work` if it cannot start within `max_wait`.
+    pub async fn run_or_refuse<T>(
+        &self,
+        peer: PeerId,
+        max_wait: Duration,
+        work: impl AsyncFnOnce() -> T,
+    ) -> Result<T, Reason> {
+        let entry = self.0.get_or_insert_with(peer, Mutex::default);
+        let _turn = timeout(max_wait, entry.lock()).await.map_err(|_| Reason::Overloaded)?;
+        Ok(work().await)
     }
 }

@@ -2,10 +2,10 @@
 
 #![allow(clippy::unwrap_used, reason = "a panic fails the test")]
 
-use std::time::Duration;
+use std::{path::Path, time::Duration};
 
-use coreguard_ledger::{Header, Height};
-use coreguard_protocol::{CoreIndex, get_group_quota, messages::kind};
+use coreguard_ledger::{Header, Height, Position, Request};
+use coreguard_protocol::{CoreIndex, codec, get_group_quota, messages::kind};
 use coreguard_simulation::{Cluster, ClusterConfig, FaultyPeer, HostIndex, RepeatedKey};
 use coreguard_store::{Fault, FaultKind};
 use futures::future::join_all;
@@ -139,6 +139,50 @@ fn blocks_resume_after_every_disk_has_failed_its_syncs() {
         assert!(count_new_blocks(cluster, 3).await <= 1);
         cluster.hosts.iter().for_each(|host| host.disk.set_fault(None));
         assert!(count_new_blocks(cluster, 3).await >= 10);
+    });
+}
+
+/// Messages that wait for the ledger must not use up the streams of their senders.
+#[test]
+fn validator_with_an_unreadable_log_keeps_assuring() {
+    run_with(
+        ClusterConfig { block_ms: Some(1_000), ..ClusterConfig::new(1, 6) },
+        async |cluster| {
+            cluster.wait_slots(2).await;
+            let disk = cluster.get_host(5).disk.snapshot();
+            disk.make_block_unreadable(Path::new("/data/ledger/ledger.0"), 0);
+            cluster.replace_disk(5, disk);
+            cluster.restart([5]).await;
+            assert!(count_new_blocks(cluster, 120).await == 0 && get_head(cluster, 0).height > 300);
+            let stream_count = cluster.get_host(5).get_status().unwrap().network.stream_count;
+            cluster.kill([4]);
+            let start = Instant::now();
+            certify_small(cluster, 0).await;
+            assert!(start.elapsed() < Duration::from_secs(1), "{:?}", start.elapsed());
+            assert!(stream_count < 100, "{stream_count} streams are open");
+        },
+    );
+}
+
+#[test]
+fn snapshot_requests_of_one_validator_do_not_delay_those_of_another() {
+    run_ledger(async |cluster| {
+        cluster.wait_slots(8).await;
+        let [flooder, requester] = [7, 8].map(|host| FaultyPeer::start(cluster, host));
+        let request = codec::encode(&Request::GetUpdate(Position::default(), [0; 32]));
+        let measure_latency = async || {
+            let start = Instant::now();
+            requester.send_request(0, kind::LEDGER, vec![request.clone()]).await.unwrap();
+            start.elapsed()
+        };
+        measure_latency().await;
+        let baseline = measure_latency().await;
+        let requests =
+            (0..250).map(|_| flooder.open_stream(0, kind::LEDGER, vec![request.clone()]));
+        let mut streams = join_all(requests).await;
+        streams.iter_mut().for_each(|stream| stream.as_mut().unwrap().finish());
+        let latency = measure_latency().await;
+        assert!(latency <= 2 * baseline, "the latency rose from {baseline:?} to {latency:?}");
     });
 }
 
