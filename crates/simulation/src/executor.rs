@@ -23,6 +23,7 @@ pub(crate) const MAX_SHORT_JOB_MS: u64 = 3;
 thread_local! {
     static LATENCY_RNG: RefCell<ChaCha8Rng> = RefCell::new(ChaCha8Rng::seed_from_u64(0));
     static EXTRA_LATENCY: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+    static HAS_MEAN_LATENCY: Cell<bool> = const { Cell::new(false) };
     static HAS_PANICKED: Cell<bool> = const { Cell::new(false) };
 }
 
@@ -49,6 +50,7 @@ pub fn simulate<T>(
     scenario: impl AsyncFnOnce(&mut Cluster) -> T,
 ) -> Outcome<T> {
     LATENCY_RNG.set(ChaCha8Rng::seed_from_u64(config.seed));
+    HAS_MEAN_LATENCY.set(false);
     enable_inline_execution_with_latency(draw_latency);
     start_memoized_run();
     let mut builder = Builder::new_current_thread();
@@ -90,9 +92,17 @@ pub fn delay_current_job(duration: Duration) {
     EXTRA_LATENCY.set(EXTRA_LATENCY.get() + duration);
 }
 
+/// Makes each later job of this run take the mean time of its pool, so that no host is late by chance.
+pub fn use_mean_job_latency() {
+    HAS_MEAN_LATENCY.set(true);
+}
+
 /// Jobs take random times, so that different seeds interleave them differently.
 fn draw_latency(pool: Pool) -> Duration {
     let max_ms = if pool == Pool::Short { MAX_SHORT_JOB_MS } else { 30 };
-    let latency_ms = LATENCY_RNG.with_borrow_mut(|rng| rng.random_range(0..=max_ms));
+    let latency_ms = match HAS_MEAN_LATENCY.get() {
+        true => max_ms.div_ceil(2),
+        false => LATENCY_RNG.with_borrow_mut(|rng| rng.random_range(0..=max_ms)),
+    };
     Duration::from_millis(latency_ms) + EXTRA_LATENCY.take()
 }

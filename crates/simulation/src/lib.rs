@@ -19,7 +19,7 @@ mod samples;
 mod violation;
 
 pub use cluster::{Cluster, ClusterConfig, get_builder_key, get_peer};
-pub use executor::{Outcome, delay_current_job, simulate};
+pub use executor::{Outcome, delay_current_job, simulate, use_mean_job_latency};
 pub use faulty_peer::{FaultyPeer, Route};
 pub use forgery::{Forgery, Pair, RepeatedKey};
 pub use host::{Behavior, Host, HostIndex, Rewrite};

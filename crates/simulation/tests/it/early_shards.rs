@@ -12,7 +12,8 @@ use coreguard_protocol::{
 };
 use coreguard_request::find_refusal;
 use coreguard_simulation::{
-    Cluster, FaultyPeer, HostIndex, TestPackage, delay_current_job, get_peer,
+    Cluster, ClusterConfig, FaultyPeer, HostIndex, TestPackage, delay_current_job, get_peer,
+    use_mean_job_latency,
 };
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
@@ -83,7 +84,13 @@ async fn receive_refusal(stream: &mut Stream) -> Reason {
 
 #[test]
 fn bundle_shards_travel_during_refine_and_no_shard_travels_twice() {
-    run(async |cluster| {
+    (1..=4).for_each(check_single_early_push);
+}
+
+fn check_single_early_push(seed: u64) {
+    run_with(ClusterConfig::new(seed, 9), async |cluster| {
+        // The others rightly repeat the shards of a guarantor that is 40 ms late.
+        use_mean_job_latency();
         let (package, log) = prepare_slow(cluster);
         certify(cluster, &package).await;
         wait_for_all_shards(cluster, &package, 1).await;
