@@ -41,6 +41,7 @@ async def test_cursor_passes_between_followers_and_the_cli(devnet, client, tmp_p
     follower = client.follow_packages(Cursor.parse(str(follower.cursor)))
     hashes += await read_hashes(follower, 1)
     assert not follower.is_disputed
+    assert not follower.is_order_uncertain
 
     (path := tmp_path / "cursor").write_text(str(follower.cursor))
     options = {"network": devnet.network_path, "core": "0,1", "builder": f"0x{builder.hex()}"}

@@ -111,14 +111,20 @@ impl Follower {
         Ok(Self { client, follower: Arc::new(Mutex::new(follower)) })
     }
 
-    /// Waits until the cursor moves, and returns it, the package if there is one, and `is_disputed`.
+    /// Waits until the cursor moves, and returns it, the package if there is one, and its two flags.
     fn advance_cursor(&self) -> PyResult<Call> {
         let follower = self.follower.clone();
         self.client.get().spawn_call(|_| async move {
             let mut follower = follower.lock().await;
             let guarantee = follower.advance_cursor().await?;
             let guarantee = guarantee.map(|guarantee| convert_guarantee(guarantee.guarantee()));
-            Ok(Value::new((Cursor(follower.cursor().clone()), guarantee, follower.is_disputed())))
+            let cursor = Cursor(follower.cursor().clone());
+            Ok(Value::new((
+                cursor,
+                guarantee,
+                follower.is_disputed(),
+                follower.is_order_uncertain(),
+            )))
         })
     }
 }

@@ -19,6 +19,7 @@ class Follower:
         self._steps = CallSequence(_native.Follower(client, cursor).advance_cursor)
         self._cursor = cursor
         self._is_disputed = False
+        self._is_order_uncertain = False
 
     @property
     def cursor(self) -> Cursor:
@@ -33,11 +34,17 @@ class Follower:
         """
         return self._is_disputed
 
+    @property
+    def is_order_uncertain(self) -> bool:
+        """Whether the last package may precede one that it imports from."""
+        return self._is_order_uncertain
+
     def __aiter__(self) -> Self:
         return self
 
     async def __anext__(self) -> Guarantee:
         while True:
-            self._cursor, guarantee, self._is_disputed = await self._steps.receive_next()
+            step = await self._steps.receive_next()
+            self._cursor, guarantee, self._is_disputed, self._is_order_uncertain = step
             if guarantee:
                 return guarantee
