@@ -278,10 +278,18 @@ fn clock_of_the_builder_is_advanced_or_named_as_the_cause() {
             };
             let (client, key) = (Client::new(config).unwrap(), get_builder_key());
             let work = PackageBuilder::compute(1).build().unwrap();
-            let expected = cluster.prepare(0, PackageBuilder::compute(1));
-            let result = client.submit_work(&work, &key, 0, &[], SubmitOptions::default()).await;
+            // The first anchor's slot may not be closed yet, and the next search is two slots later.
+            let mut expected = Vec::new();
+            let prepare_reports = async {
+                for _ in 0..3 {
+                    expected.push(cluster.prepare(0, PackageBuilder::compute(1)).report.clone());
+                    cluster.wait_slots(1).await;
+                }
+            };
+            let submission = client.submit_work(&work, &key, 0, &[], SubmitOptions::default());
+            let ((), result) = tokio::join!(biased; prepare_reports, submission);
             match slot_offset {
-                ..0 => assert_eq!(*result.unwrap().guarantee().report(), expected.report),
+                ..0 => assert!(expected.contains(result.unwrap().guarantee().report())),
                 _ => assert_failure(result, "local clock", "s ahead"),
             }
         }

@@ -13,7 +13,7 @@ use coreguard_protocol::{
     codec::{decode, decode_sequence, encode, encode_sequence},
     messages::{
         CustodyStatus, GuaranteeKey, GuaranteeLookup, ListPosition, ListResponse, NetworkTime,
-        NodeStatus, PackageRequest, ProcessInfo, Seal, SealBounds, SealRequest,
+        NodeStatus, PackageRequest, ProcessInfo, RepairStatus, Seal, SealBounds, SealRequest,
         SegmentShardsRequest, SegmentsRequest, ShardRequest, SlotListsRequest,
         compute_slot_digests, kind,
     },
@@ -158,8 +158,8 @@ impl StandIns {
                 vec![encode(&NetworkTime { time_ms, floor_ms: time_ms })]
             }
             kind::GET_RETENTION_TIME => vec![encode(&Some(get_timestamp() / 1_000))],
-            // Stand-ins do not vote, so a sample has no ledger.
-            kind::LEDGER => bail!(Reason::Unsupported),
+            // Stand-ins neither vote nor rebuild packages, so a sample has no ledger or repairer.
+            kind::LEDGER | kind::REPAIR_SHARDS => bail!(Reason::Unsupported),
             kind::GET_PROCESS_INFO => {
                 vec![encode(&ProcessInfo { uptime_ms: 0, version: "stand-in".into() })]
             }
@@ -196,6 +196,7 @@ impl StandIns {
                 unrecoverable_shard_count: 0,
                 is_disk_failing: false,
             })],
+            kind::GET_REPAIR_STATUS => vec![encode(&RepairStatus::default())],
             kind::GET_ASSURANCE => {
                 let guarantee = self.find_held_guarantee(member, decode(message)?)?;
                 vec![self.sign_assurance(member, &guarantee)]
