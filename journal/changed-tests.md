@@ -173,3 +173,20 @@ A tester who wrote none of these changes read them, up to the commit "Continue a
 | The dashboard's `page.js` | Port 10080 is no longer allowed. | As strict. A devnet no longer selects it. |
 
 The added tests use virtual time, mocks with a manual clock, or files and pipes without a deadline. None asserts a real duration. On four CPUs of a busy host, the four client tests passed 151 of 151 runs, and the five RPC tests 24 of 24. Thirteen changed or added Python cases passed in one run.
+
+## Changes after 7ca1b54f
+
+A reviewer who wrote none of these changes read them, and ran none.
+
+| Change | Verdict |
+|---|---|
+| 99bd3376: the group's messages are stalled, and it is not isolated | As strict in its assertions. None of them shows that the other validators got no shard of a copy. |
+| 346ee66c: silent endpoints replace stopped validators | As strict |
+| ab3ee223: authorizers are counted without tagged entries | As strict for authorizers. A leftover quota entry would pass. |
+| 8818344b, aae9832c: failing disks make the dashboard's uncertified packages | As strict for the page. "Unreachable from here" is now required of an idle slot, and the test of attempts no longer has unreachable validators. |
+| a18b5799: the rollup and sabotage tests | As strict |
+| a18b5799: `slow_programs_of_an_earlier_core_do_not_block_the_next_core` is deleted | Weaker. Two tests cover the scheduler and paused workers separately, but neither has a validator pause a real PVM worker. |
+| ead592d8: the variant with a liar is an expected failure | As strict. It must fail by an assertion, and its preconditions raise another error. |
+| 293ab868: `repeated_keys.rs` lacks the repair rate of 1,023 validators | Weaker. Its polls now run at a small network's rate, and no setting lowers that. |
+| 293ab868: `expired_parents_beyond_the_matching_rate_are_verified` lacks its rate limit | Weaker. Root repair now runs at full speed, so the name no longer applies. |
+| 293ab868: the other edits | As strict, or stricter. The assertion on `reconstruct_shard` went with that function. |
