@@ -192,6 +192,10 @@ MUTATIONS = [Mutation(*row) for row in [
      "list.extend(MAX_RECENT_COUNT, interleave(&recent));", "", "flood_and_backlog"),
     ("list no forwarded entry", "listing.rs",
      "MAX_FORWARDED_COUNT: usize = 128", "MAX_FORWARDED_COUNT: usize = 0", "is_forwarded"),
+    ("keep the normal list if statements overflow", "rounds/proposer.rs",
+     "(may_retry && !is_complete)", "false", "split_statements::"),
+    ("list only retries in every block", "rounds/proposer.rs",
+     "may_retry && !is_complete", "!is_complete", "split_statements::"),
 ]]
 # fmt: on
 

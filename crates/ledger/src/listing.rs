@@ -5,12 +5,16 @@ use std::{collections::BTreeSet, time::Duration};
 use coreguard_protocol::Slot;
 use itertools::Itertools;
 
-use crate::{Draft, Entry, Holdings, MAX_LISTED_ENTRIES, Status};
+use crate::{
+    Claim, Draft, Entry, Holdings, MAX_LISTED_ENTRIES, MAX_STATEMENTS_LEN, StatementGroup, Status,
+};
 
 /// The most entries that the leader lists for other voters. Most voters must fetch each one whole.
 const MAX_FORWARDED_COUNT: usize = 128;
 /// New reports leave a quarter of the list to the others.
 const MAX_RECENT_COUNT: usize = MAX_LISTED_ENTRIES * 3 / 4;
+/// A claim that differs from its neighbours adds two runs of up to three bytes to a statement.
+const DISSENT_LEN: usize = 6;
 
 struct List<'a> {
     draft: &'a Draft<'a>,
@@ -20,7 +24,12 @@ struct List<'a> {
     counts: Vec<[usize; 2]>,
 }
 
-impl List<'_> {
+impl<'a> List<'a> {
+    fn new(draft: &'a Draft<'a>) -> Self {
+        let counts = vec![[0; 2]; draft.parent().parameters().core_count().into()];
+        Self { draft, entries: Vec::new(), members: BTreeSet::new(), counts }
+    }
+
     /// Adds the valid ones of `candidates`, but at most `max_count`.
     fn extend(&mut self, max_count: usize, candidates: impl IntoIterator<Item = Entry>) {
         let max_len = MAX_LISTED_ENTRIES.min(self.entries.len() + max_count);
@@ -86,8 +95,7 @@ pub(crate) fn select_entries(
     let list_due = |core| draft.iterate_due_entries(core).take(core_limit).copied().collect();
     let due = Vec::from_iter((0..core_count).map(list_due));
 
-    let counts = vec![[0; 2]; core_count.into()];
-    let mut list = List { draft, entries: Vec::new(), members: BTreeSet::new(), counts };
+    let mut list = List::new(draft);
     list.extend(MAX_RECENT_COUNT, interleave(&recent));
     let is_new = |entry: &Entry| draft.get_status(entry) == Status::Unregistered;
     list.extend(MAX_FORWARDED_COUNT, interleave(forwarded).filter(is_new));
@@ -95,6 +103,40 @@ pub(crate) fn select_entries(
     list.extend(
         MAX_LISTED_ENTRIES,
         backlog.into_iter().chain(interleave(&due)).chain(interleave(&recent)),
+    );
+    list.entries
+}
+
+/// Returns the list of `draft` if `groups` would have decided more than the part that fits a block.
+/// Guarantors can cause that in every block, by sending each report to other voters. So this list has
+/// only entries that `groups` decide, most unanimous first, and as many as keep the next statements short.
+pub(crate) fn select_retries(draft: &Draft, groups: &[StatementGroup]) -> Vec<Entry> {
+    let (listed, tally) =
+        (draft.parent().get_listed_entries(), draft.parent().tally_statements(groups));
+    let mut dissent_counts = vec![0; listed.len()];
+    for StatementGroup { statement, signatures } in groups {
+        let (claims, voter_count) =
+            (statement.claims.iterate_values(), signatures.iterate_signers().count());
+        for (count, claim, decision) in itertools::izip!(&mut dissent_counts, claims, &tally.claims)
+        {
+            *count += voter_count * usize::from(claim != *decision);
+        }
+    }
+    // The other half is for the signatures and the seals.
+    let mut total_len = MAX_STATEMENTS_LEN / 2;
+    let retries = itertools::izip!(dissent_counts, tally.claims, listed.iter().copied())
+        .filter(|(_, decision, entry)| {
+            *decision != Claim::Unknown && draft.get_status(entry) == Status::Pending
+        })
+        .sorted_by_key(|&(dissent_count, ..)| dissent_count)
+        .take_while(|(dissent_count, ..)| {
+            total_len += dissent_count * DISSENT_LEN;
+            total_len <= MAX_STATEMENTS_LEN
+        });
+    let mut list = List::new(draft);
+    list.extend(
+        MAX_LISTED_ENTRIES,
+        retries.sorted_by_key(|&(_, decision, _)| decision).map(|(.., entry)| entry),
     );
     list.entries
 }

@@ -11,7 +11,7 @@ use crate::{
     Body, Contribution, Entry, KeyAnnouncement, MAX_AGGREGATED_STATEMENTS, MAX_BLOCK_RECORDS,
     MAX_STATEMENTS_LEN, Round, SignedStatement, State, Statement, StatementGroup, VoterSignature,
     collector::SignatureCollector,
-    listing::{list_candidates, select_entries},
+    listing::{list_candidates, select_entries, select_retries},
     message::MAX_FORWARDED_ENTRIES,
 };
 
@@ -66,13 +66,20 @@ impl Proposer {
     pub fn build_block(&mut self, context: &mut Context, round: Round) -> Option<Arc<Candidate>> {
         let (host, mut state) = (context.host, context.state);
         let (mut body, origin_state) = (Body::default(), &mut None);
+        let mut oversized_groups = None;
         if state.header().height == 0 {
             let origin = body.origin.insert(host.get_origin()?);
             let margin_ms = ORIGIN_MARGIN_SLOTS * u64::from(state.parameters().slot_ms);
             origin.retention_time_ms = origin.retention_time_ms.saturating_sub(margin_ms);
             state = origin_state.insert(State::from_origin(state.network().clone(), origin).ok()?);
         } else {
-            body.statements = self.select_statements(state);
+            let groups = self.verify_statements(state);
+            body.statements = select_statements(state, &groups);
+            let is_complete =
+                state.tally_statements(&body.statements) == state.tally_statements(&groups);
+            // Faulty voters can cause this at will, so every second block has the normal list.
+            let may_retry = !state.header().height.is_multiple_of(2);
+            oversized_groups = (may_retry && !is_complete).then_some(groups);
         }
         // A record that too few voters know fails the round, which must not halt the ledger.
         if round == 0 && body.origin.is_none() {
@@ -84,16 +91,22 @@ impl Proposer {
 
         let (time_ms, running_ms) = choose_times(context, state);
         let mut draft = state.draft_block(time_ms, running_ms, body).ok()?;
-        let max_stored_time = context.now.saturating_sub(LISTING_DELAY);
-        let candidates = list_candidates(&draft, &context.view.holdings.lock(), max_stored_time);
-        self.forwarded.shuffle(&mut context.outbox.rng);
-        draft.set_entries(select_entries(&draft, candidates, &self.forwarded));
+        let entries = if let Some(groups) = oversized_groups {
+            select_retries(&draft, &groups)
+        } else {
+            let max_stored_time = context.now.saturating_sub(LISTING_DELAY);
+            let candidates =
+                list_candidates(&draft, &context.view.holdings.lock(), max_stored_time);
+            self.forwarded.shuffle(&mut context.outbox.rng);
+            select_entries(&draft, candidates, &self.forwarded)
+        };
+        draft.set_entries(entries);
         let (block, transition) = draft.finish().ok()?;
         Some(Candidate::new(block, transition))
     }
 
-    /// Returns few statements that prove as much as all valid ones.
-    fn select_statements(&self, state: &State) -> Vec<StatementGroup> {
+    /// Returns the valid statements, with the fewest bytes per voter first.
+    fn verify_statements(&self, state: &State) -> Vec<StatementGroup> {
         let by_frequency =
             self.statements.iter().sorted_by_key(|(_, signers)| Reverse(signers.len()));
         let verify_group = |(rank, (statement, signers)): (usize, (&Statement, &Vec<Signer>))| {
@@ -112,20 +125,24 @@ impl Proposer {
             Some(StatementGroup { statement: statement.clone(), signatures })
         };
         let count_signers = |group: &StatementGroup| group.signatures.iterate_signers().count();
-        // Faulty voters can make long statements, so the fewest bytes per voter go first.
+        // Faulty voters can make long statements, which must not displace the others.
         let mut groups = Vec::from_iter(by_frequency.enumerate().filter_map(verify_group));
         groups.sort_by_cached_key(|group| group.encoded_size() / count_signers(group));
-        let mut total_len = 0;
-        groups.retain(|group| {
-            total_len += group.encoded_size();
-            total_len <= MAX_STATEMENTS_LEN
-        });
-        // More statements never prove less, so a binary search finds the shortest sufficient prefix.
-        let (tally, lens) = (state.tally_statements(&groups), Vec::from_iter(0..groups.len()));
-        groups
-            .truncate(lens.partition_point(|&len| state.tally_statements(&groups[..len]) != tally));
         groups
     }
+}
+
+/// Returns the shortest prefix of `groups` that proves as much as any that fits a block.
+fn select_statements(state: &State, groups: &[StatementGroup]) -> Vec<StatementGroup> {
+    let mut total_len = 0;
+    let fitting = groups.iter().take_while(|group| {
+        total_len += group.encoded_size();
+        total_len <= MAX_STATEMENTS_LEN
+    });
+    let lens = Vec::from_iter(0..fitting.count());
+    // More statements never prove less, so a binary search finds it.
+    let tally = state.tally_statements(&groups[..lens.len()]);
+    groups[..lens.partition_point(|&len| state.tally_statements(&groups[..len]) != tally)].to_vec()
 }
 
 /// Returns `time_ms` and `running_ms`. The running time advances at the rate of the raw clock, so a

@@ -10,3 +10,4 @@ mod node;
 mod report_model;
 mod round_rules;
 mod schedules;
+mod split_statements;
