@@ -12,6 +12,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 
 - [No chain](no-chain.md)
 - [The ledger](ledger.md)
+- [Checking the ledger's rules](ledger-model.md)
 - [The ledger's history of events](ledger-events.md)
 - [Keys in errors, unexpanded paths and SIGHUP](operator-mistakes.md)
 - [Certificates in place of bitfields](certificates.md)
