@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
 use coreguard_client::{Client, ClientConfig};
 use coreguard_protocol::{
@@ -18,7 +18,7 @@ use coreguard_protocol::{
     hex::parse_hex,
     messages::{GuaranteeKey, MAX_RECORD_LIST_LEN},
 };
-use coreguard_runtime::{format_unreadable_path, read_limited, read_limited_text};
+use coreguard_runtime::{format_unreadable_path, mask_secrets, read_limited, read_limited_text};
 
 /// The path that means standard input or standard output.
 pub const STANDARD_STREAM: &str = "-";
@@ -233,7 +233,8 @@ pub fn parse_index_range(text: &str) -> Result<RangeInclusive<u16>, String> {
 }
 
 pub fn load_network(path: &Path) -> Result<Network> {
-    Network::from_json(&read_text(path)?).with_context(|| {
+    let network = Network::from_json(&read_text(path)?);
+    network.map_err(|error| anyhow!(mask_secrets(&error.to_string()))).with_context(|| {
         format!("{} is not a valid network file from `coreguard network create`", path.display())
     })
 }

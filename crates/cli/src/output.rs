@@ -13,7 +13,7 @@ use std::{
 use anyhow::{Context, Result, bail};
 use coreguard_client::files;
 use coreguard_protocol::{Network, Seed, codec::Encode, hex::to_hex};
-use coreguard_runtime::read_limited_text;
+use coreguard_runtime::{format_unreadable_path, read_limited_text};
 use rustix::fs::{Stat, fstat, stat};
 use serde_json::Value;
 
@@ -208,6 +208,6 @@ pub fn create_output(path: &Path, contents: &str, mode: u32) -> Result<()> {
                 path.display()
             )
         }
-        result => result.with_context(|| format!("cannot create {}", path.display())),
+        result => result.with_context(|| format!("cannot create {}", format_unreadable_path(path))),
     }
 }

@@ -54,7 +54,8 @@ impl Network {
     /// Parses the text of a `network.json`.
     #[new]
     fn new(text: &str) -> Result<Self> {
-        let network = protocol::Network::from_json(text).map_err(Exception::from_invalid_data)?;
+        let network = protocol::Network::from_json(text)
+            .map_err(|error| Exception::from_invalid_data(mask_secrets(&error.to_string())))?;
         Ok(Self(Schedule::new(network)))
     }
 

@@ -148,6 +148,8 @@ fn errors_never_quote_a_secret_key() {
         format!("{config}key_file = '1.key'\nsecret = '{key}'"),
         format!("{config}key_file = '1.key'\nworker_threads = '{key}'"),
         format!("{key} = 1"),
+        format!("\"{key}\""),
+        format!("{{\"{key}\": 1}}"),
     ] {
         workspace.write_file("file", contents);
         for line in [
@@ -167,6 +169,7 @@ fn errors_never_quote_a_secret_key() {
         "show-key --key 1.key KEY",
         "KEY",
         "node --config KEY",
+        "keygen --output missing/KEY",
         "gateway --network net.json --key KEY --core 0",
         "gateway --network net.json --key 1.key --core KEY",
         "submit --network net.json --key KEY --core 0 --file net.json --receipt out",
