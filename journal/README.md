@@ -12,7 +12,6 @@ Each entry records one decision: the problem, the options with their numbers, an
 
 - [No chain](no-chain.md)
 - [The ledger](ledger.md)
-- [Checking the ledger's rules](ledger-model.md)
 - [The ledger's history of events](ledger-events.md)
 - [Keys in errors, unexpanded paths and SIGHUP](operator-mistakes.md)
 - [Certificates in place of bitfields](certificates.md)
@@ -30,6 +29,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Operations](operations.md)
 - [Reports that repeat another package's keys](repeated-keys.md)
 - [Mappings that nobody verified](false-mappings.md)
+- [Checking the ledger's rules](ledger-model.md)
 
 ## Guarantors and load
 
@@ -72,6 +72,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [What a start reads, and a lost index](background-scans.md)
 - [The cost of storing a shard](group-commit.md)
 - [Unreadable blocks](unreadable-blocks.md)
+- [The network repairs a package once](repair.md)
 
 ## Tickets
 
@@ -103,12 +104,13 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [The HTTP port](rpc.md)
 - [Budgets of the RPC server](rpc-budgets.md)
 - [What the dashboard may claim](dashboard-evidence.md)
-- [Showing the fewest holders, and deferring replacements by them](fewest-holders.md)
 - [The builder's check and the follower in Python](python-check.md)
 - [The Python package as bindings](python-bindings.md)
 - [Reads on slow links and in crowds](slow-and-crowded-reads.md)
 - [The time of one `fetch` or `submit`](command-start-up.md)
 - [Independent clients](independent-clients.md)
+- [A follower's order and its first slot](follower-order.md)
+- [Showing the fewest holders, and deferring replacements by them](fewest-holders.md)
 
 ## CPU, memory and measurements
 

@@ -1,6 +1,6 @@
 # `follow` reversed a chain that imports only by segments root
 
-An independent tester of the last fixes found it, with `verdicts/chain_by_root_is_reversed`. Five packages of one slot exported Y and Z on core 1, A and Z on core 0, and A on core 1. Both followers of core 0 reversed 8 to 11 of 16 chains.
+An independent tester of the last fixes found it, with `follow/test_chain_by_root_is_reversed.py`. Five packages of one slot exported Y and Z on core 1, A and Z on core 0, and A on core 1. Both followers of core 0 reversed 8 to 11 of 16 chains.
 
 **Cause.** Both roots of the cycle had an unselected exporter in the slot with imports, so their ranks were equal and the report hashes decided. Only those exporters' packages name the roots that they import.
 

@@ -1,5 +1,5 @@
 //! Measures the age of stored data by this validator's running time, so that no error of the
-//! network's time deletes it early. See `journal/bug-shared-clock-error-deletes-data.md`.
+//! network's time deletes it early. See `journal/bugs/shared-clock-error-deletes-data.md`.
 
 use std::{collections::BTreeSet, ops::Range, sync::Arc, time::Duration};
 

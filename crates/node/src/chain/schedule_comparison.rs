@@ -2,7 +2,7 @@
 //!
 //! A retired authority key, or the authority of an earlier release, can sign a second record for an
 //! epoch. More than a third of the validators are honest holders of each published record, so two
-//! thirds never contradict one. See `journal/bug-lying-validator-serves-retired-keys-record.md`.
+//! thirds never contradict one. See `journal/bugs/lying-validator-serves-retired-keys-record.md`.
 
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 

@@ -2,7 +2,7 @@
 //!
 //! A parent is a package whose hash a stored report imports from or requires. Any two guarantors can
 //! sign a report with that hash, and only the package shows which core's reports count. It verifies
-//! against its hash, so a few holders suffice. See `journal/bug-expired-parents-unverified.md`.
+//! against its hash, so a few holders suffice. See `journal/bugs/expired-parents-unverified.md`.
 
 use std::{collections::BTreeMap, mem, ops::Range, sync::Arc};
 

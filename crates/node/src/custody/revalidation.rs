@@ -4,7 +4,7 @@
 //! process with other records.
 //!
 //! A failed verification must withdraw nothing: the local record may be the false one, and the report
-//! may have a certificate. See `journal/bug-repaired-split-stops-listing.md`.
+//! may have a certificate. See `journal/bugs/repaired-split-stops-listing.md`.
 
 use std::{collections::BTreeSet, ops::Range, sync::Arc};
 
