@@ -57,7 +57,7 @@ These are open, and were found by reading:
 | deny an unsettled entry | `blocks::unsettled_entry_is_not_denied` |
 | drop an unsettled entry | `blocks::tally_has_exact_thresholds` |
 | count only the shards of pushes | `blocks::repaired_shard_of_a_pending_entry_is_held` |
-| let a successor seal at once | Survived the first run; the test was changed, and has no result yet |
+| let a successor seal at once | `report_model::receipt_never_expires_if_its_slot_settles_after_a_replacement` |
 | let a successor deny at once | `report_model::receipt_never_expires_if_its_slot_settles_after_a_replacement` |
 | assure before the key's term | `report_model::receipt_never_expires_if_its_slot_settles_before_a_replacement` |
 | let reports of closed slots delay a seal | `blocks::shard_of_a_closed_slot_does_not_delay_a_seal` |
@@ -66,7 +66,7 @@ These are open, and were found by reading:
 | certify at 682 | `report_model::receipt_never_expires_with_a_third_of_liars` |
 | certify at 684 | `report_model::receipt_never_expires_and_is_certified_with_a_liar_and_a_lost_disk` |
 | drop at 683 | `blocks::tally_has_exact_thresholds` |
-| close at 682 | `blocks::tally_has_exact_thresholds` |
+| close at 682 | `report_model::receipt_never_expires_with_a_third_of_liars` |
 | close at 684 | `report_model::receipt_never_expires_and_is_certified_with_a_liar_and_a_lost_disk` |
 | close an unsettled slot | `blocks::tally_has_exact_thresholds` |
 | register in a closed slot | `report_model::receipt_never_expires_with_a_third_of_liars` |
@@ -74,7 +74,7 @@ These are open, and were found by reading:
 | forget a pending entry at closure | `report_model::receipt_never_expires_with_a_third_of_liars` |
 | assure a dropped entry | `report_model::receipt_never_expires_with_a_third_of_liars` |
 | assure a pending entry of an unsealed slot | `report_model::receipt_never_expires_with_a_third_of_liars` |
-| assure by the statement on an earlier head | Survived the first run; the test was changed, and has no result yet |
+| assure by the statement on an earlier head | `report_model::receipt_never_expires_if_its_slot_settles_after_a_replacement` |
 | assure by the first statement after a restart | `report_model::receipt_never_expires_with_a_third_of_liars` |
 | assure without noting the entry | `report_model::receipt_never_expires_with_a_third_of_liars` |
 | seal before the scan | `report_model::receipt_never_expires_with_a_third_of_liars` |
@@ -84,7 +84,7 @@ These are open, and were found by reading:
 | hand over before the term is settled | `report_model::receipt_never_expires_if_its_slot_settles_after_a_replacement` |
 | hand over before the scan | `report_model::receipt_never_expires_if_its_slot_settles_after_a_replacement` |
 | deny an inherited entry | `report_model::receipt_never_expires_if_its_slot_settles_after_a_replacement` |
-| seal the slot of an inherited entry | Survived the first run; the test was changed, and has no result yet |
+| seal the slot of an inherited entry | `report_model::receipt_never_expires_if_its_slot_settles_after_a_replacement` |
 | accept a certificate of 682 | `round_rules::only_precommits_of_a_quorum_make_a_block_final` |
 | count a signer twice | `round_rules::precommit_needs_prevotes_of_its_round_and_block` |
 | accept a certificate of another parent | `round_rules::certificates_of_a_sender_of_an_invalid_one_are_not_checked_again` |
@@ -111,7 +111,7 @@ These are open, and were found by reading:
 | ask the first holders of a lock | `round_rules::leader_asks_a_random_part_of_the_holders_of_a_lock` |
 | accept unsigned statements | `blocks::invalid_statements_are_refused` |
 | accept a key without its proof | `blocks::rogue_foreign_and_repeated_keys_are_refused` |
-| aggregate unverified votes | No result yet |
+| aggregate unverified votes | `correct_leaders::invalid_bls_vote_is_left_out_of_the_certificate` |
 | use a snapshot's roster before its hash | `blocks::snapshot_with_a_huge_roster_is_refused` |
 | count a whole jump of the clocks | `blocks::clock_jump_shortens_retention_by_at_most_eight_slots` |
 | count slewed time | `correct_leaders::slewed_clocks_do_not_shorten_retention` |

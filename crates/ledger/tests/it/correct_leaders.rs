@@ -87,6 +87,9 @@ fn invalid_bls_vote_is_left_out_of_the_certificate() {
     for liar_index in 0..15 {
         let mut is_altered = false;
         let block = cluster.finalize_block(|index, message| {
+            if let (true, Message::Certificate(certificate)) = (is_altered, &message) {
+                assert!(certificate.signatures.iterate_signers().all(|i| i != liar_index as u16));
+            }
             if let Message::Vote(_, signature) = message {
                 let stale = first_signature.get_or_insert_with(|| signature.clone());
                 if index == liar_index && stale != signature {
