@@ -30,6 +30,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Reports that repeat another package's keys](repeated-keys.md)
 - [Mappings that nobody verified](false-mappings.md)
 - [Checking the ledger's rules](ledger-model.md)
+- [The ledger's gate](ledger-gate.md)
 
 ## Guarantors and load
 
