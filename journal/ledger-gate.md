@@ -74,6 +74,15 @@ The message lists each validator's height, round, `closed_end` and `retained_sta
 | 901389 | 123 | (54, 0, 161, 0) |
 | 901919 | 103 | (66, 0, 142, 56) |
 
-In 900024, 900463 and 900848, one validator stays far behind while the others close the slot. In 900579 no listed validator closes it.
-In the other five, every listed head has closed the slot, so the cause is a validator in the truncated part of the list, one without a head, or the check's condition on `time_ms`.
-No seed was replayed. `coreguard-simulation SEED` at dbd6d4fe prints the whole message.
+Each seed fails again at a66972d2, and its log shows one of two causes.
+
+- **Eight seeds have an unreadable block in the ledger's log.** `Driver::open` then fails for ever, because the block may hide a vote, and that validator never has a head. The fix is to treat such a log as a lost disk, which the start poll already makes safe, and to overwrite it.
+- **In 900579 the ledger stays at height 55 with `closed_end` 19**, while the scenario replaces validators on full disks and stops their predecessors. The head's voters are probably gone; that was not traced. The authority would have to defer replacements during a halt, and its block that restarts the ledger is not built.
+
+## What the gate still needs
+
+1. The two causes above, and 2,000 seeds that are new again.
+2. A profile of the pool `short` at full count, and the cause of the peak in slot 5. A run with `block_ms = 60000` would separate the ledger's cost from that of the other changes.
+3. A flood that sends each report to different voters still delays other cores. See [the checks of the rules](ledger-model.md), which also has two mutations without a result.
+4. [The review's leads](bugs/review-of-store-and-ledger-leads.md), and `encode_inherited`, which answers from a head that may not be durable.
+5. The release that switches must ignore drops and closings from before rule 1 is enforced. No release has run the ledger, so a new signing context for its blocks suffices.

@@ -40,3 +40,4 @@ Only the last was built. The figures of the others are on paper.
 - `scenarios/repair.toml` fails one bound, in one run on an idle host: the fewest holders 20 slots after the return were 336 of 342. All 60 reads succeeded, and every new package was inside its slot. The cause is not known. At 105 validators, 12 shards were once missing just after all had called themselves whole, so the late discovery of guarantees is the first suspect: closing rounds are 42 slots apart at 342.
 - With 1,023 validators on one host, 340 that restarted together restored no shard in 70 s. The host averaged 25 of 32 cores over that run. The quiet periods can add up to 61 s at that size, and repair yields to the queueing delay, but which of these or the guarantees' sync delayed it was not measured. `long-outage.toml` has not been run with this design.
 - The runs are too short to reach `repair_mbit`, so the sustained rate is shown only in the simulation.
+- **A probable cause of the miss in `repair.toml`.** `compare_listings` in `custody/recent.rs` ends after six listings of unsynced peers. Validators that return together have nothing to list, so they answer each other first, and then call themselves synced while they lack the outage's packages. An untested change awaits the comparisons in progress and raises that count to 16. It is on the branch `returning-validators`, with a test.
