@@ -37,7 +37,19 @@ Only the last was built. The figures of the others are on paper.
 
 ## Open
 
-- `scenarios/repair.toml` fails one bound, in one run on an idle host: the fewest holders 20 slots after the return were 336 of 342. All 60 reads succeeded, and every new package was inside its slot. The cause is not known. At 105 validators, 12 shards were once missing just after all had called themselves whole, so the late discovery of guarantees is the first suspect: closing rounds are 42 slots apart at 342.
-- With 1,023 validators on one host, 340 that restarted together restored no shard in 70 s. The host averaged 25 of 32 cores over that run. The quiet periods can add up to 61 s at that size, and repair yields to the queueing delay, but which of these or the guarantees' sync delayed it was not measured. `long-outage.toml` has not been run with this design.
+- `scenarios/repair.toml` fails `holders_min` in some runs: 336, 342 and 340 of 342, the last with the fix of the unsynced listings. In that run two returned validators never requested one or two anchor slots, after two listers that called themselves synced had shown them nothing. `check_list_request` calls a range synced if `recent.end` is at most six slots old, even beyond `recent.end`. A returned validator thus vouches for the last slots of its outage before it has compared them. The logs do not name the listers, so this last step is inferred. Only the closing round, 42 slots apart on average, finds those guarantees. Proposed: for a validator, a listing is synced only if the lister has run without interruption since the end of its compared slots, or has compared the range. The testbed's count is not the cause: its scan took 0.7 s, and the wipe is 6 s later.
+- With 1,023 validators on one host, 340 that restarted together restored no shard in 70 s. By the code, a guarantee older than seven slots needs a round of 683 queries 21 ms apart (14 s), a quiet period (5 s) and a commit (up to 1.5 s): about 21 s after the start. `pace_background` adds 20 queueing delays per query, which is 68 s at 5 ms. At 342 on a saturated host the first round took a median of 26 s, against about 1 s on a quieter one. Rounds that end at scattered times then extend the quiet period, up to 61 s. `long-outage.toml` has not been run with this design.
 - The runs are too short to reach `repair_mbit`, so the sustained rate is shown only in the simulation.
-- **A probable cause of the miss in `repair.toml`.** `compare_listings` in `custody/recent.rs` ends after six listings of unsynced peers. Validators that return together have nothing to list, so they answer each other first, and then call themselves synced while they lack the outage's packages. An untested change awaits the comparisons in progress and raises that count to 16. It is on the branch `returning-validators`, with a test.
+
+## Review
+
+These findings are from reading the code, and are neither tested nor fixed.
+
+- No path to a false shard was found. Ingest verifies each against the recipient's own guarantee and index.
+- Recipients request the newest first, and only a repairer orders by holders. An old package with few holders waits behind every newer missing shard, for as long as outages keep adding those.
+- A liar can name a large package with a small `bundle_len`. About two thirds of the holders then read and send up to 256 KiB or more, while the repairer rejects each reply and charges about 5 KB for it.
+- A false `erasure_root` puts correct holders into `failed_holders`, and costs about twice what the queue charges.
+- A liar that cancels and repeats a request restarts its quiet period, so it can hold each job for all twelve periods.
+- Two liars that send empty, synced listings hide recent guarantees from a validator that samples both, until its closing round.
+
+The fix of the unsynced listings is on the branch `returning-validators`, and is not merged. With it, `read_behind_a_long_queue` failed once, which was not compared with its base.
