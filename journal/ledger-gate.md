@@ -37,6 +37,8 @@ All 4,760 packages of every run were inside their slot. The testbed's invariant 
 - The block interval was 6,000 ms, the testbed's default where more than 16 validators share a CPU. The cost at 1,000 ms was not measured.
 - Only 14 of the scenario's 32 slots ran, so the bound of 80 MB is not shown for the whole scenario.
 - The commits differ in more than the ledger, and the ledger's rounds and server changed again between 8818344b and dbd6d4fe.
+- On another host, one run of the whole scenario at a66972d2 passed, with a p99 of 1,248 ms, 77.7 MB and 89.6 CPU-seconds per slot over all 32 slots.
+- There, `full-size.toml --slots 9` had blocks of 1,000 ms. It kept every invariant, and a package was final 4.0 s after its due time at p99. Its receipts' p99 of 682 ms missed the bound of 570, as the released figure of 626 (700) does.
 
 ## Random simulation
 
