@@ -191,12 +191,16 @@ A reviewer who wrote none of these changes read them, and ran none.
 | 293ab868: `expired_parents_beyond_the_matching_rate_are_verified` lacks its rate limit | Weaker. Root repair now runs at full speed, so the name no longer applies. |
 | 293ab868: the other edits | As strict, or stricter. The assertion on `reconstruct_shard` went with that function. |
 
-## Changes that no second person has read yet
+## Tests that the ledger's traffic changed
 
-| Test | Change | Reason |
-|---|---|---|
-| `clock_of_the_builder_is_advanced_or_named_as_the_cause` | The receipt may have the report of any of three anchor slots, instead of the first. | It failed 10 of 17 seeds. If the first anchor's slot is not closed at the first search, the next search is two slots later. |
-| `slow_validators_do_not_block_the_imports_of_another` | One of the seeds 1 to 10 must pass, instead of seed 1. The expected failure covers the same seeds. | It fails 5 of 10 seeds by a known issue, and the ledger's traffic made seed 1 one of them. One `Path` kept 46 MB/s for four rounds although its measured peak was 121 kB/s, because `Window::record_round` ignores the loss of packets sent before `decreased_at`. |
-| The two tests in [the ledger's entry](ledger.md#tests-that-depended-on-their-seed), and `start_does_not_read_the_history_again` | See there, and c4da41ec. | |
+A tester who wrote none of these changes read them, and ran none. The tester is a model.
+
+| Test | Change | Reason | Verdict |
+|---|---|---|---|
+| `clock_of_the_builder_is_advanced_or_named_as_the_cause` (95d0e4a4) | The receipt may have the report of any of three anchor slots, instead of the first. | It failed 10 of 17 seeds. If the first anchor's slot is not closed at the first search, the next search is two slots later. | Weaker, with need. It no longer detects an anchor that is one or two slots later than necessary. |
+| `slow_validators_do_not_block_the_imports_of_another` (95d0e4a4) | One of the seeds 1 to 10 must pass, instead of seed 1. The expected failure covers the same seeds. | It fails 5 of 10 seeds by a known issue, and the ledger's traffic made seed 1 one of them. One `Path` kept 46 MB/s for four rounds although its measured peak was 121 kB/s, because `Window::record_round` ignores the loss of packets sent before `decreased_at`. | Weaker, partly without need. A regression from 5 failing seeds to 9 passes both tests. A minimum of 3 passing seeds would detect it. The expected failure is as strict. |
+| `bundle_shards_travel_during_refine_and_no_shard_travels_twice` (b5b9530b) | It runs 4 seeds with the mean job latency, instead of one with random latency. | See [the ledger's entry](ledger.md#tests-that-depended-on-their-seed). | Stricter in seeds, with the same assertions. Weaker in timing, with need: it no longer detects a duplicate shard that only unequal job latencies cause. |
+| `each_guarantor_fetches_a_third_of_the_imports` (b5b9530b) | It runs 7 seeds with the mean job latency. All must pass on the path `Any`, and 4 on the path `Shards`. | See the same entry. | Stricter in seeds on `Any`, but without unequal job latencies. Weaker on `Shards`, partly without need: 3 seeds have no bound on the arrival time or the fetched count. It still depends on its seeds: if 4 of 42 fail on `Any`, a change of the random numbers fails it about half the time. The other callers of `check_arrival` are as strict. |
+| `start_does_not_read_the_history_again` (c4da41ec) | A start with 500 packages must cost fewer than 200 more reads than one with 100. Before, a start with 200 had to cost fewer than 100 reads. | A start also reads the ledger's open slots. | As strict for growth, at half a read per package. Weaker for the constant cost, partly without need: it has no bound now, so a rescan of a fixed number of slots can pass. |
 
 `two_slow_members` fails 6 of 17 other seeds, and the cause is not known. The slow group's fourth or fifth package ends as `Overloaded` at the 30 s timeout, mostly in the case `[85, 85, 85]`.
