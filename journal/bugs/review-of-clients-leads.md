@@ -7,3 +7,4 @@ None has been reproduced.
 3. **Python's lookup is weaker where R is at most a third** (`recovery/src/guarantees.rs`, `search_peers`, and `survey.rs`). With 12 validators, a client that reaches only 4 faulty ones accepts their sole report, if it matches the package. Requiring more than a third would end reads from any R validators, and would not suffice, since honest validators that lack the report also answer. The case exceeds P2's fault bound.
 4. **A gateway's get does not tie the data to the certified package** (`cli/src/gateway/reader.rs`). Two colluding guarantors could have an invalid encoding of a root certified, while the input comes from an uncertified package of that root.
 5. **Python's dispatcher thread can end** (`python/src/coreguard/_calls.py`). An exception from a logging filter or handler ends it, and every later call then hangs.
+6. **Output paths are not masked** (`check_output` and `write_output` in `cli/src/output.rs`). `submit --receipt missing/KEY` would print the key.

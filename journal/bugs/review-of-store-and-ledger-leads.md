@@ -38,3 +38,4 @@ Each such validator uses one of the 341 faults that `docs/ledger.md` allows. A t
 - Between the end of a rebuild and `verify_checkpoint`, the store accepts a new checkpoint. A crash after such a save would hide a loss. No caller was found that saves in that interval.
 - A scrub step ignores `byte_limit` while it searches a damaged stretch for the next frame, which can be most of a section.
 - `View` says that `holdings` is locked first, but the replica and `encode_inherited` lock it while they read `state`. No deadlock follows, because the only writer is the replica and other threads use `read_recursive`. A plain `read` under `holdings` on another thread would deadlock.
+- A slow reply to `GetEvents` holds its peer's turn, so that peer's `GetUpdate` can be refused after 5 s.
