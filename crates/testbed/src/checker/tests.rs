@@ -96,6 +96,7 @@ fn deadline_includes_refine_and_ineligible_packages() {
     assert_eq!(evaluate_check(&summaries, "offered_in_deadline_min"), (false, Some(0.9)));
     let text = Report::new(summaries.into()).unwrap().to_string();
     assert!(text.contains("over 10 items with a p99 of 350 ms"), "{text}");
+    assert!(text.ends_with("\noffered_p99_ms=350\np99_ms=200"), "{text}");
 }
 
 #[test]

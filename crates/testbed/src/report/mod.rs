@@ -59,6 +59,8 @@ pub struct Report {
     pub first_violation: Option<String>,
     /// The largest [`ClassReport::p99_ms`].
     pub p99_ms: f64,
+    /// The largest p99 of [`ClassReport::offered_receipt`].
+    pub offered_p99_ms: f64,
 }
 
 /// One class over the whole run.
@@ -76,6 +78,8 @@ pub struct ClassReport {
     pub receipt: Distribution,
     /// Over eligible packages that the ledger has certified, refine included.
     pub final_block: Distribution,
+    /// Over all valid packages in the ranges of [`Self::p99_ms`], eligible or not, refine included.
+    pub offered_receipt: Distribution,
     /// Of all offered packages.
     pub in_slot_share: f64,
     pub longest_stall: usize,
@@ -185,6 +189,8 @@ impl Report {
             host_count: records.run.host_count,
             hosts: run.hosts.clone(),
             p99_ms: classes.iter().map(|class| class.p99_ms).fold(f64::NAN, f64::max),
+            offered_p99_ms: (classes.iter().map(|class| class.offered_receipt.p99_ms))
+                .fold(f64::NAN, f64::max),
             settings,
             classes,
             critical_paths,
@@ -219,10 +225,17 @@ fn list_measured_ranges(
 
 /// Returns the packages of [`ClassReport::p99_ms`].
 fn list_measured_packages(run: &MergedRun, class: usize) -> Vec<&PackageOutcome> {
+    let mut packages = list_valid_packages(run, class);
+    packages.retain(|package| run.is_eligible(package));
+    packages
+}
+
+/// Returns the packages of [`ClassReport::offered_receipt`].
+fn list_valid_packages(run: &MergedRun, class: usize) -> Vec<&PackageOutcome> {
     let ranges = list_measured_ranges(run, |expectation| {
         run.scenario.select_classes(&expectation.classes).contains(&class)
     });
-    (run.get_class_packages(class).filter(|package| run.is_eligible(package)))
+    (run.get_class_packages(class).filter(|package| package.defect.is_none()))
         .filter(|package| ranges.iter().any(|range| range.contains(package.due_slot)))
         .collect()
 }
@@ -247,6 +260,9 @@ fn summarize_class(run: &MergedRun, paths: &CriticalPaths, class: usize) -> Clas
         ),
         final_block: Distribution::new(eligible.clone().filter_map(|package| package.final_ms)),
         receipt: Distribution::new(eligible.map(|package| package.latency_ms())),
+        offered_receipt: Distribution::new(
+            list_valid_packages(run, class).into_iter().map(PackageOutcome::latency_ms),
+        ),
         in_slot_share: count(&|package| run.is_in_slot(package)) as f64 / offered.len() as f64,
         longest_stall: run.get_longest_stall(&offered),
         p99_ms: get_percentile(measured.iter().map(|package| package.overhead_ms()), 0.99),

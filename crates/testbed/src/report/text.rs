@@ -30,6 +30,7 @@ impl Display for Report {
             Some(violation) => writeln!(output, "\nFAILED: {violation}")?,
             None => writeln!(output, "\nPASSED")?,
         }
+        writeln!(output, "offered_p99_ms={:.0}", self.offered_p99_ms.ceil())?;
         write!(output, "p99_ms={:.0}", self.p99_ms.ceil())
     }
 }
@@ -90,6 +91,10 @@ impl Report {
                 class.p99_ms,
                 class.p99_minus_refine_cpu_ms
             )?;
+        }
+        write_distribution_header(output, "latency of all valid packages")?;
+        for class in &self.classes {
+            write_distribution(output, &class.name, class.offered_receipt)?;
         }
         write_distribution_header(output, "latency of eligible packages, and reads")?;
         for class in &self.classes {

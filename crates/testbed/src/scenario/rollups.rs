@@ -100,6 +100,11 @@ pub struct Load {
     pub import_pick: ImportPick,
     pub import_zipf: f64,
     pub import_ref: ImportRef,
+    /// Whether each package imports from its predecessor. It replaces the other `import_` keys.
+    #[serde(rename = "import_parent")]
+    pub is_chained: bool,
+    #[serde(rename = "report_check")]
+    pub has_report_check: bool,
     pub fallback_cores: usize,
     pub invalid: BTreeMap<Defect, f64>,
     pub resend: BTreeMap<Resend, f64>,
@@ -130,6 +135,8 @@ impl Default for Load {
             import_pick: ImportPick::Contiguous,
             import_zipf: 1.0,
             import_ref: ImportRef::Root,
+            is_chained: false,
+            has_report_check: false,
             fallback_cores: 0,
             invalid: Default::default(),
             resend: Default::default(),

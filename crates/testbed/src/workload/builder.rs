@@ -16,7 +16,7 @@ use super::{
     trace::{PackageRecord, Trace},
 };
 use crate::{
-    scenario::Defect,
+    scenario::{Defect, Load},
     timebase::{get_time_until, get_timestamp},
 };
 
@@ -71,8 +71,7 @@ impl Builder {
         let options = SubmitOptions {
             timeout: get_time_until(timebase.get_time(planned.due_slot + GIVE_UP_SLOTS)),
             on_event: Some(trace.create_event_handler()),
-            // The builders share the validators' CPUs, and the invariants check the reports.
-            report_check: ReportCheck::Skip,
+            report_check: select_report_check(self.context.get_load(&planned)),
         };
         self.context.spawn_background(self.clone().resend_package(planned.clone(), trace.clone()));
         let result = match submission {
@@ -167,4 +166,8 @@ impl Builder {
         (0..self.client.parameters().core_count())
             .find(|&core| self.context.layout.get_guarantors(core, slot).contains(&validator))
     }
+}
+
+fn select_report_check(load: &Load) -> ReportCheck {
+    if load.has_report_check { ReportCheck::default() } else { ReportCheck::Skip }
 }
