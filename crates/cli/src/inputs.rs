@@ -11,10 +11,11 @@ use std::{
 
 use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
+use clap::builder::RangedI64ValueParser;
 use coreguard_client::{Client, ClientConfig};
 use coreguard_protocol::{
-    BLOCK_MS_RANGE, Network, Parameters, PeerDetails, Receipt, Schedule, Seed, SegmentTreeRoot,
-    Slot, ValIndex, VerifiedGuarantee, WorkPackageHash, WorkReportHash,
+    BLOCK_MS_RANGE, Network, PACKAGES_PER_SLOT_RANGE, Parameters, PeerDetails, Receipt, Schedule,
+    Seed, SegmentTreeRoot, Slot, ValIndex, VerifiedGuarantee, WorkPackageHash, WorkReportHash,
     hex::parse_hex,
     messages::{GuaranteeKey, MAX_RECORD_LIST_LEN},
 };
@@ -181,8 +182,15 @@ pub struct ParameterArgs {
     #[arg(long, value_name = "COUNT")]
     pub tickets_per_validator: Option<u8>,
     /// The time between two blocks of the ledger, which the desired state can change later [default: 1000]
-    #[arg(long, value_name = "MS", value_parser = clap::value_parser!(u32).range(i64::from(*BLOCK_MS_RANGE.start())..=i64::from(*BLOCK_MS_RANGE.end())))]
+    #[arg(long, value_name = "MS", value_parser = build_range_parser(BLOCK_MS_RANGE))]
     pub block_ms: Option<u32>,
+    /// The packages that a core admits per slot, which the desired state can change later [default: 48]
+    #[arg(long, value_name = "COUNT", value_parser = build_range_parser(PACKAGES_PER_SLOT_RANGE))]
+    pub packages_per_slot: Option<u32>,
+}
+
+fn build_range_parser(range: RangeInclusive<u32>) -> RangedI64ValueParser<u32> {
+    clap::value_parser!(u32).range(i64::from(*range.start())..=i64::from(*range.end()))
 }
 
 impl ParameterArgs {

@@ -3,11 +3,11 @@
 //!
 //! Each method enforces the rules for its kind of signature, so no caller can skip them.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use coreguard_protocol::{
-    AddressAnnouncement, Assurance, ChainView, HostPort, Package, Reason, Refusal, Seed, Signature,
-    SigningKey, Slot, WorkReportHash, get_guarantee_message,
+    AddressAnnouncement, Assurance, ChainView, CoreBudget, HostPort, Package, Reason, Refusal,
+    Seed, Signature, SigningKey, Slot, WorkReportHash, get_guarantee_message,
     messages::{ReportSignature, TicketBody, TicketEnvelope, TicketId},
 };
 use coreguard_runtime::{Pool, run_blocking, run_durable_write};
@@ -23,8 +23,8 @@ use crate::{
     timing::SYNCING_RETRY_DELAY,
 };
 
-/// Over two days at the admission limit of 6 s slots, and so more than any signing window.
-const MAX_LOGGED_REPORTS: usize = 65_536;
+/// The signing log keeps this many reports, or those of a signing window if that can have more.
+const MIN_LOGGED_REPORTS: usize = 65_536;
 
 pub struct Signer {
     key: SigningKey,
@@ -59,12 +59,26 @@ impl Signer {
     pub async fn prune_log(self: Arc<Self>) {
         loop {
             let log = self.log.clone();
-            let prune = move || log.prune(MAX_LOGGED_REPORTS);
+            let max_report_count = self.get_max_window_report_count().max(MIN_LOGGED_REPORTS);
+            let prune = move || log.prune(max_report_count);
             if let Err(error) = run_blocking(Pool::Background, prune).await {
                 tracing::error!(%error, "cannot prune the signing log");
             }
             sleep(self.chain.parameters().slot_duration()).await;
         }
+    }
+
+    fn get_max_window_report_count(&self) -> usize {
+        let (parameters, slot) = (self.chain.parameters(), self.chain.get_current_slot());
+        let first_slot = slot.saturating_sub(parameters.window_slots());
+        let rotations = BTreeSet::from_iter(
+            (first_slot..=slot).map(|slot| parameters.get_rotation(slot).start),
+        );
+        let get_limit = |slot| {
+            let budget = CoreBudget::find(&*self.chain, slot)?;
+            Some(budget.get_group_report_limit(&parameters.get_rotation(slot)))
+        };
+        rotations.into_iter().filter_map(get_limit).sum()
     }
 
     /// Signs this validator's address, which no rule restricts.
@@ -77,9 +91,9 @@ impl Signer {
         self.log.contains(&package.hash().0)
     }
 
-    /// Returns the number of packages in the signing log that are anchored from `first_anchor_slot` on.
-    pub fn count_signed(&self, first_anchor_slot: Slot) -> usize {
-        self.log.count_reports(first_anchor_slot)
+    /// Returns the reports in the signing log that are anchored from `first_anchor_slot` on.
+    pub fn list_signed(&self, first_anchor_slot: Slot) -> Vec<WorkReportHash> {
+        self.log.list_reports(first_anchor_slot).into_iter().map(Into::into).collect()
     }
 
     /// Signs `report_hash` once the signing log has made it the only report of `package`.

@@ -9,6 +9,7 @@
 mod address;
 mod assignment;
 mod batch;
+mod budget;
 mod bundle;
 mod certificate;
 mod chain;
@@ -35,6 +36,10 @@ mod votes;
 
 pub use address::{AddressAnnouncement, HostPort, MAX_ANNOUNCEMENT_LEN};
 pub use assignment::{Group, shuffle};
+pub use budget::{
+    BYTES_PER_SLOT_RANGE, CORE_BUILDER_CAPACITY, CoreBudget, Cost, DEFAULT_PACKAGES_PER_SLOT,
+    PACKAGES_PER_SLOT_RANGE, RESERVATION_COST, SLOT_COST, get_group_quota,
+};
 pub use bundle::{BundlePrefix, ImportBuffer, ImportRegion, Mappings, VerifiedBundle};
 pub use certificate::{Assurance, Certificate, CertificateError};
 pub use chain::{ChainView, Epoch};
@@ -54,7 +59,7 @@ pub use jam_types::{
 pub use network::{Network, NetworkError, NetworkId, NetworkSpec};
 pub use package::{MAX_PACKAGE_LEN, Package, PackageError};
 pub use parameters::{MAX_CLOCK_SKEW, Parameters};
-pub use quota::{BLOCK_MS_RANGE, CORE_BUILDER_CAPACITY, DEFAULT_BLOCK_MS, Quota, get_group_quota};
+pub use quota::{BLOCK_MS_RANGE, DEFAULT_BLOCK_MS, Quota};
 pub use receipt::{Receipt, ReceiptError, VerifiedReceipt};
 pub use record::{RecordList, Roster, RosterError, ScheduleRecord, SignedRecord, Validator};
 pub use refusal::{Reason, Refusal};

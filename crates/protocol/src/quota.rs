@@ -1,39 +1,24 @@
-//! The limits of a core, and a rollup's optional limit on each of its cores.
+//! A rollup's optional limit on each of its cores, and the signed values of the whole network.
 //!
 //! A quota is one more entry in its core's `Roster::authorizers`, so records keep their format. The
 //! entry starts with a tag and part of the authorizer's hash, and no authorizer hashes to it. A value
 //! of the whole network is such an entry of core 0, with its name in place of the hash.
 
-use std::{
-    num::NonZeroU32,
-    ops::{Range, RangeInclusive},
-    time::Duration,
-};
+use std::{num::NonZeroU32, ops::RangeInclusive, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{AuthorizerHash, CoreIndex, Roster, Slot};
-
-const MAX_REPORTS_PER_SLOT: usize = 6;
-const MAX_REPORT_BURST: usize = 24;
-/// The builders of one core that can each have a package admitted in every slot. It is what two thirds
-/// of [`get_group_quota`] allow.
-pub const CORE_BUILDER_CAPACITY: usize = 4;
+use crate::{AuthorizerHash, CORE_BUILDER_CAPACITY, CoreIndex, Roster};
 
 const TAG: &[u8; 8] = b"quota/01";
 /// The tag and 16 bytes of the authorizer's hash. Two little-endian `u32` follow, 0 for no limit.
-const KEY_LEN: usize = 24;
+pub(crate) const KEY_LEN: usize = 24;
 
 /// The values that `block_ms`, the time between two blocks of the ledger, may have.
 pub const BLOCK_MS_RANGE: RangeInclusive<u32> = 100..=60_000;
 /// The value of `block_ms` in a roster that has none.
 pub const DEFAULT_BLOCK_MS: u32 = 1_000;
 const BLOCK_MS_KEY: &[u8; KEY_LEN] = b"quota/01network/block_ms";
-
-/// Returns the most reports of one group in `rotation` that an assurer stores.
-pub fn get_group_quota(rotation: &Range<Slot>) -> usize {
-    MAX_REPORTS_PER_SLOT * rotation.len() + MAX_REPORT_BURST
-}
 
 /// What guarantors admit from one builder on one core. The core's own rate applies as well.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -88,20 +73,29 @@ impl Roster {
 
     /// Returns that time in milliseconds.
     pub fn get_block_ms(&self) -> u32 {
-        let entry = self.iterate_entries(0).find(|entry| entry.0.starts_with(BLOCK_MS_KEY));
-        let block_ms = entry.map_or(DEFAULT_BLOCK_MS, |entry| {
-            u32::from_le_bytes(entry.0[KEY_LEN..].as_chunks().0[0])
-        });
-        block_ms.clamp(*BLOCK_MS_RANGE.start(), *BLOCK_MS_RANGE.end())
+        self.get_value(BLOCK_MS_KEY, BLOCK_MS_RANGE).unwrap_or(DEFAULT_BLOCK_MS)
     }
 
     /// Sets `block_ms`, which must be in [`BLOCK_MS_RANGE`]. The default needs no entry.
     pub fn set_block_ms(&mut self, block_ms: u32) {
+        self.set_value(BLOCK_MS_KEY, Some(block_ms).filter(|&value| value != DEFAULT_BLOCK_MS));
+    }
+
+    /// Returns the value of the whole network that is called `key`, clamped to `range`.
+    pub(crate) fn get_value(&self, key: &[u8; KEY_LEN], range: RangeInclusive<u32>) -> Option<u32> {
+        let entry = self.iterate_entries(0).find(|entry| entry.0.starts_with(key))?;
+        let value = u32::from_le_bytes(entry.0[KEY_LEN..].as_chunks().0[0]);
+        Some(value.clamp(*range.start(), *range.end()))
+    }
+
+    pub(crate) fn set_value(&mut self, key: &[u8; KEY_LEN], value: Option<u32>) {
         let Some(entries) = self.authorizers.first_mut() else { return };
-        entries.retain(|entry| !entry.0.starts_with(BLOCK_MS_KEY));
-        let entry = [&BLOCK_MS_KEY[..], &u64::from(block_ms).to_le_bytes()].concat();
-        let entry: [u8; 32] = entry.try_into().expect("the key and the value have 32 bytes");
-        entries.extend((block_ms != DEFAULT_BLOCK_MS).then_some(AuthorizerHash::from(entry)));
+        entries.retain(|entry| !entry.0.starts_with(key));
+        entries.extend(value.map(|value| {
+            let entry = [&key[..], &u64::from(value).to_le_bytes()].concat();
+            let entry: [u8; 32] = entry.try_into().expect("the key and the value have 32 bytes");
+            AuthorizerHash::from(entry)
+        }));
     }
 
     fn iterate_entries(&self, core: CoreIndex) -> impl Iterator<Item = AuthorizerHash> {

@@ -60,6 +60,8 @@ pub struct ClusterConfig {
     pub epoch_count: u32,
     /// The ledger's interval, if it is not one slot.
     pub block_ms: Option<u32>,
+    /// The packages that a core admits per slot. The default is 2, as in an upgraded network.
+    pub packages_per_slot: u32,
     /// Whether validators announce BLS keys. Without them, a block takes a tenth of the real time.
     pub uses_bls_keys: bool,
     /// Every host's link.
@@ -83,6 +85,7 @@ impl ClusterConfig {
             parameters,
             epoch_count: 1_000,
             block_ms: None,
+            packages_per_slot: 2,
             uses_bls_keys: false,
             link,
             settings: Settings::default(),
@@ -121,6 +124,7 @@ impl Cluster {
             parameters,
             epoch_count,
             block_ms,
+            packages_per_slot,
             uses_bls_keys,
             link,
             settings,
@@ -135,6 +139,7 @@ impl Cluster {
         let mut roster =
             Roster::clone(&defaults.expect("the parameters are valid").first_record().roster);
         roster.set_block_ms(block_ms.unwrap_or(parameters.slot_ms));
+        roster.set_packages_per_slot(packages_per_slot);
         let specification = development::build_network(parameters, roster, epoch_count);
         let schedule = Arc::new(Schedule::new(specification.expect("the parameters are valid")));
         let clock = TokioClock::new(Duration::from_millis(genesis_time_ms));

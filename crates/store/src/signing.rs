@@ -118,10 +118,11 @@ impl SigningLog {
         self.history.read().reports.contains_key(package_hash)
     }
 
-    /// Returns the number of recorded packages whose anchor slot is at least `first_anchor_slot`.
-    pub fn count_reports(&self, first_anchor_slot: u32) -> usize {
+    /// Returns the hashes of the recorded reports whose anchor slot is at least `first_anchor_slot`.
+    pub fn list_reports(&self, first_anchor_slot: u32) -> Vec<Hash> {
         let history = self.history.read();
-        history.reports.values().filter(|&&(_, slot)| slot >= first_anchor_slot).count()
+        let reports = history.reports.values().filter(|&&(_, slot)| slot >= first_anchor_slot);
+        reports.map(|&(report_hash, _)| report_hash).collect()
     }
 
     /// Returns the anchor slot below which every unrecorded package is refused.

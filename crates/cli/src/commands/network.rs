@@ -12,7 +12,9 @@ use coreguard_client::{
     authority::{Authority, Change, DesiredState, Planner, Rollup},
     files::PUBLIC_MODE,
 };
-use coreguard_protocol::{AuthorizerHash, CoreIndex, Network, ValIndex, development, hex::to_hex};
+use coreguard_protocol::{
+    AuthorizerHash, CoreBudget, CoreIndex, Network, ValIndex, development, hex::to_hex,
+};
 use coreguard_refine::BuilderAuthorizer;
 use coreguard_runtime::{Clock, SystemClock};
 use serde_json::json;
@@ -118,11 +120,16 @@ fn create_network(args: CreateArgs) -> Result<Report> {
     );
     let describe_error = || format!("{} is invalid", path.display());
     let mut state = DesiredState::from_toml(&read_text(path)?).with_context(describe_error)?;
-    if let Some(block_ms) = args.parameters.block_ms {
-        let file_ms = *state.block_ms.get_or_insert(block_ms);
+    for (name, option, file_value) in [
+        ("block_ms", args.parameters.block_ms, &mut state.block_ms),
+        ("packages_per_slot", args.parameters.packages_per_slot, &mut state.packages_per_slot),
+    ] {
+        let Some(option) = option else { continue };
+        let file_value = *file_value.get_or_insert(option);
         ensure!(
-            file_ms == block_ms,
-            "--block-ms is {block_ms}, but {} has block_ms = {file_ms}",
+            file_value == option,
+            "--{} is {option}, but {} has {name} = {file_value}",
+            name.replace('_', "-"),
             path.display()
         );
     }
@@ -228,6 +235,10 @@ fn describe_change(change: Change, rollups: &[Rollup]) -> String {
             format!("limit {builder} to {packages} packages and {bytes} bytes per slot")
         }
         Change::SetBlockInterval { block_ms } => format!("make a block every {block_ms} ms"),
+        Change::SetCoreBudget { packages_per_slot, bytes_per_slot } => {
+            let bytes = bytes_per_slot.map_or(String::new(), |len| format!(" and {len} bytes"));
+            format!("admit {packages_per_slot} packages{bytes} per core and slot")
+        }
         Change::AddProgram(program) => format!("add program {program}"),
         Change::RemoveProgram(program) => format!("remove program {program}"),
         Change::SetAuthority(key) => {
@@ -248,6 +259,7 @@ async fn list_peers(client: &Client) -> Result<Report> {
 
 fn describe_network(network: &Network) -> Report {
     let parameters = network.parameters();
+    let budget = CoreBudget::new(parameters, &network.first_record().roster);
     Report::default()
         .with_hex("network_id", &network.id())
         .with_hex("first_authority", &network.authority())
@@ -258,6 +270,8 @@ fn describe_network(network: &Network) -> Report {
         .with("recovery_threshold", parameters.recovery_threshold())
         .with("slot_ms", parameters.slot_ms)
         .with("first_block_ms", network.first_record().roster.get_block_ms())
+        .with("first_packages_per_slot", budget.packages_per_slot)
+        .with("first_bytes_per_slot", budget.bytes_per_slot)
         .with("rotation_slots", parameters.rotation_slots)
         .with("epoch_slots", parameters.epoch_slots)
         .with("retention_slots", parameters.retention_slots)

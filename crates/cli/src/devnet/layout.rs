@@ -15,7 +15,8 @@ use coreguard_client::{
     files::{PUBLIC_MODE, SECRET_MODE},
 };
 use coreguard_protocol::{
-    MAX_CLOCK_SKEW, Network, Parameters, Seed, ValIndex, Validator, development,
+    DEFAULT_PACKAGES_PER_SLOT, MAX_CLOCK_SKEW, Network, Parameters, Seed, ValIndex, Validator,
+    development,
 };
 use coreguard_runtime::{Clock, SystemClock};
 
@@ -118,12 +119,18 @@ impl Layout {
             existing.retention_slots,
             existing.tickets_per_validator,
         );
-        let block_ms = network.first_record().roster.get_block_ms();
-        ensure!(
-            options.parameters.block_ms.is_none_or(|option| option == block_ms),
-            "{directory} holds a network that was created with --block-ms {block_ms}; omit yours, \
-             and set block_ms in its desired-state.toml"
-        );
+        let (roster, options) = (&network.first_record().roster, &options.parameters);
+        for (name, option, value) in [
+            ("block_ms", options.block_ms, roster.get_block_ms()),
+            ("packages_per_slot", options.packages_per_slot, roster.get_packages_per_slot()),
+        ] {
+            ensure!(
+                option.is_none_or(|option| option == value),
+                "{directory} holds a network that was created with --{} {value}; omit yours, and set \
+                 {name} in its desired-state.toml",
+                name.replace('_', "-")
+            );
+        }
         let ports = Ports::reserve_fixed(base_port, existing.validator_count)?;
         Ok((network, ports))
     }
@@ -160,6 +167,11 @@ impl Layout {
         let state = DesiredState {
             programs: ProgramId::get_builtins(),
             block_ms: Some(block_ms),
+            packages_per_slot: options
+                .parameters
+                .packages_per_slot
+                .or(Some(DEFAULT_PACKAGES_PER_SLOT)),
+            bytes_per_slot: None,
             next_authority: None,
             next_authority_proof: None,
             revoked: Vec::new(),

@@ -1,10 +1,13 @@
 //! The desired-state file: what the authority moves the schedule towards.
 
-use std::{collections::BTreeMap, fmt, io, net::SocketAddr, str::FromStr, sync::Arc};
+use std::{
+    collections::BTreeMap, fmt, io, net::SocketAddr, ops::RangeInclusive, str::FromStr, sync::Arc,
+};
 
 use coreguard_protocol::{
-    BLOCK_MS_RANGE, CORE_BUILDER_CAPACITY, CodeHash, CoreIndex, DEFAULT_BLOCK_MS, HostPort,
-    Parameters, Public, Quota, Roster, RosterError, Signature, Validator,
+    BLOCK_MS_RANGE, BYTES_PER_SLOT_RANGE, CORE_BUILDER_CAPACITY, CodeHash, CoreIndex,
+    DEFAULT_BLOCK_MS, DEFAULT_PACKAGES_PER_SLOT, HostPort, PACKAGES_PER_SLOT_RANGE, Parameters,
+    Public, Quota, Roster, RosterError, Signature, Validator,
     codec::Encode,
     development,
     hex::{Hex, parse_hex, to_hex},
@@ -31,6 +34,10 @@ pub struct DesiredState<V = Validator> {
     pub programs: Vec<ProgramId>,
     /// The time between two blocks of the ledger. Without it, the schedule keeps its value.
     pub block_ms: Option<u32>,
+    /// The packages that a core admits per slot. Without it, the schedule keeps its value.
+    pub packages_per_slot: Option<u32>,
+    /// The bytes that a core admits per slot. Without it, the schedule keeps its value.
+    pub bytes_per_slot: Option<u32>,
     /// The key that takes over from the running authority.
     #[serde_as(as = "Option<Hex>")]
     pub next_authority: Option<Public>,
@@ -99,8 +106,8 @@ pub enum DesiredStateError {
     ConflictingQuotas { builder: Public, core: CoreIndex },
     #[error("builder {} lists core {core}, but is in `revoked`; delete one of the two", to_hex(.builder))]
     RevokedRollup { builder: Public, core: CoreIndex },
-    #[error("block_ms is {0}, but must be from {min} to {max}", min = BLOCK_MS_RANGE.start(), max = BLOCK_MS_RANGE.end())]
-    BlockInterval(u32),
+    #[error("{name} is {value}, but must be from {} to {}", .range.start(), .range.end())]
+    OutOfRange { name: &'static str, value: u32, range: RangeInclusive<u32> },
     #[error("it may be truncated, because it omits {0}")]
     Omission(String),
     #[error("it may be truncated, because it ends in a number; end its last line with a newline")]
@@ -174,6 +181,8 @@ impl DesiredState<ValidatorEntry> {
         let Self {
             programs,
             block_ms,
+            packages_per_slot,
+            bytes_per_slot,
             next_authority,
             next_authority_proof,
             revoked,
@@ -213,6 +222,8 @@ impl DesiredState<ValidatorEntry> {
         Ok(DesiredState {
             programs,
             block_ms,
+            packages_per_slot,
+            bytes_per_slot,
             next_authority,
             next_authority_proof,
             revoked,
@@ -286,12 +297,18 @@ impl DesiredState {
             authorizers: authorizers.into_iter().map(sort_unique).collect(),
             code_hashes: sort_unique(self.programs.iter().map(|program| program.0).collect()),
         };
-        match self.block_ms {
-            Some(block_ms) if !BLOCK_MS_RANGE.contains(&block_ms) => {
-                return Err(DesiredStateError::BlockInterval(block_ms));
+        for (name, value, range) in [
+            ("block_ms", self.block_ms, BLOCK_MS_RANGE),
+            ("packages_per_slot", self.packages_per_slot, PACKAGES_PER_SLOT_RANGE),
+            ("bytes_per_slot", self.bytes_per_slot, BYTES_PER_SLOT_RANGE),
+        ] {
+            if let Some(value) = value.filter(|value| !range.contains(value)) {
+                return Err(DesiredStateError::OutOfRange { name, value, range });
             }
-            block_ms => roster.set_block_ms(block_ms.unwrap_or(DEFAULT_BLOCK_MS)),
         }
+        roster.set_block_ms(self.block_ms.unwrap_or(DEFAULT_BLOCK_MS));
+        roster.set_packages_per_slot(self.packages_per_slot.unwrap_or(DEFAULT_PACKAGES_PER_SLOT));
+        roster.set_bytes_per_slot(self.bytes_per_slot);
         roster.validate(parameters)?;
         if roster.encoded_size() > MAX_ROSTER_LEN {
             return Err(DesiredStateError::Oversize(roster.encoded_size()));

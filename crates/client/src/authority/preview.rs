@@ -50,6 +50,11 @@ pub enum Change {
     SetBlockInterval {
         block_ms: u32,
     },
+    /// Without `bytes_per_slot`, its default applies.
+    SetCoreBudget {
+        packages_per_slot: u32,
+        bytes_per_slot: Option<u32>,
+    },
     AddProgram(ProgramId),
     RemoveProgram(ProgramId),
     /// The key signs the records after this one.
@@ -174,6 +179,11 @@ pub(super) fn list_changes(
     let block_ms = new.get_block_ms();
     changes
         .extend((block_ms != old.get_block_ms()).then_some(Change::SetBlockInterval { block_ms }));
+    let [old_budget, budget] = [old, new].map(|roster| Change::SetCoreBudget {
+        packages_per_slot: roster.get_packages_per_slot(),
+        bytes_per_slot: roster.get_bytes_per_slot(),
+    });
+    changes.extend((budget != old_budget).then_some(budget));
     let (old, new) = (&old.code_hashes, &new.code_hashes);
     changes.extend(subtract_items(new, old).map(ProgramId).map(Change::AddProgram));
     changes.extend(subtract_items(old, new).map(ProgramId).map(Change::RemoveProgram));

@@ -70,6 +70,8 @@ impl Target {
             let roster = schedule.get_last_record().roster;
             let mut state = state.apply_lookups(lookups, &roster.validators)?;
             state.block_ms.get_or_insert(roster.get_block_ms());
+            state.packages_per_slot.get_or_insert(roster.get_packages_per_slot());
+            state.bytes_per_slot = state.bytes_per_slot.or(roster.get_bytes_per_slot());
             let mut target = state.to_target(schedule.parameters())?;
             target.removals.may_omit_programs = may_omit_programs(text);
             target.check_roster(schedule)?;

@@ -170,6 +170,8 @@ impl Genesis {
         };
         let state = DesiredState {
             block_ms: None,
+            packages_per_slot: None,
+            bytes_per_slot: None,
             programs,
             next_authority: None,
             next_authority_proof: None,

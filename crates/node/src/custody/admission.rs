@@ -486,28 +486,33 @@ impl Synchronizer {
         Ok(guarantees)
     }
 
-    /// Keeps the guarantees with which the group that signed them stays within its quota. `counts` has
-    /// the number so far for each rotation's start and core.
+    /// Keeps the guarantees with which the group that signed them stays within its quota. `costs` has
+    /// the total so far for each rotation's start and core.
     async fn select_within_quota(
         &self,
         guarantees: Vec<VerifiedGuarantee>,
-        counts: &mut BTreeMap<(Slot, u16), usize>,
+        costs: &mut BTreeMap<(Slot, u16), u64>,
     ) -> Result<Vec<VerifiedGuarantee>, RequestError> {
         let mut selected = Vec::new();
         for guarantee in guarantees {
             let rotation = self.chain.parameters().get_rotation(guarantee.slot());
             let (key, quota) = ((rotation.start, guarantee.core()), get_group_quota(&rotation));
-            let count = match counts.get(&key) {
-                Some(&count) => count,
-                None => {
-                    let (catalog, chain) = (self.custody.catalog.clone(), self.chain.clone());
-                    let count =
-                        move || catalog.count_group_reports(chain.parameters(), key.1, rotation);
-                    run_blocking(Pool::Background, count).await?
-                }
-            };
-            counts.insert(key, count + 1);
-            selected.extend((count < quota).then_some(guarantee));
+            let cost = guarantee.get_cost(&*self.chain).ok_or(Reason::UnknownEpoch)?;
+            let total_cost = cost
+                + match costs.get(&key) {
+                    Some(&total_cost) => total_cost,
+                    None => {
+                        let (catalog, chain) = (self.custody.catalog.clone(), self.chain.clone());
+                        let sum = move || catalog.sum_group_costs(&*chain, key.1, rotation);
+                        run_blocking(Pool::Background, sum).await?
+                    }
+                };
+            if total_cost <= quota {
+                costs.insert(key, total_cost);
+                selected.push(guarantee);
+            } else {
+                costs.insert(key, total_cost - cost);
+            }
         }
         Ok(selected)
     }

@@ -10,46 +10,60 @@ use std::{
 
 pub use coreguard_protocol::get_group_quota;
 use coreguard_protocol::{
-    CoreIndex, DISTRIBUTION_SLOTS, Parameters, Slot, VerifiedGuarantee, WorkReportHash,
-    messages::SealScope,
+    ChainView, CoreBudget, CoreIndex, Cost, DISTRIBUTION_SLOTS, Parameters, Reason, Slot,
+    VerifiedGuarantee, WorkReportHash, messages::SealScope,
 };
 
 use super::{Catalog, decode_guarantee};
 use crate::request::RequestError;
 
 impl Catalog {
-    /// Counts the stored reports that the guarantors of `core` signed in `rotation`. One whose
-    /// guarantee is damaged counts for the rotation of its anchor.
-    pub(super) fn count_group_reports(
+    /// Returns the cost of the stored reports that the guarantors of `core` signed in `rotation`. One
+    /// whose guarantee is damaged counts as an empty package of the rotation of its anchor.
+    pub(super) fn sum_group_costs(
         &self,
-        parameters: &Parameters,
+        chain: &impl ChainView,
         core: CoreIndex,
         rotation: Range<Slot>,
-    ) -> Result<usize, RequestError> {
+    ) -> Result<Cost, RequestError> {
+        let parameters = chain.parameters();
+        let budget = CoreBudget::find(chain, rotation.start).ok_or(Reason::UnknownEpoch)?;
         let anchor_slots = rotation.start.saturating_sub(parameters.window_slots())..rotation.end;
-        let mut report_count = 0;
+        let mut total_cost = 0;
         for position in self.list_scope(&SealScope { anchor_slots, cores: [core].into() })? {
             let guarantee = self.find_at(position)?.as_ref().map(decode_guarantee).transpose()?;
-            let slot = guarantee.map_or(position.anchor_slot, |guarantee| guarantee.slot());
-            report_count += usize::from(rotation.contains(&slot));
+            let (slot, len) = guarantee.map_or((position.anchor_slot, 0), |guarantee| {
+                (guarantee.slot(), budget.measure_report(guarantee.report()))
+            });
+            if rotation.contains(&slot) {
+                total_cost += budget.get_cost(len);
+            }
         }
-        Ok(report_count)
+        Ok(total_cost)
     }
 }
 
-/// The reports of each group that may still be distributing, by its rotation's end and its core.
+/// The reports of each group that may still be distributing and their total cost, by its rotation's end and its core.
 #[derive(Default)]
 pub struct GroupQuota {
-    reports: BTreeMap<(Slot, CoreIndex), BTreeSet<WorkReportHash>>,
+    reports: BTreeMap<(Slot, CoreIndex), (BTreeSet<WorkReportHash>, Cost)>,
 }
 
 impl GroupQuota {
-    /// Counts `guarantee`, unless its group is at the limit. A repeated report is free.
-    pub fn try_charge(&mut self, parameters: &Parameters, guarantee: &VerifiedGuarantee) -> bool {
+    /// Counts `guarantee` at `cost`, unless its group would exceed the limit. A repeated report is free.
+    pub fn try_charge(
+        &mut self,
+        parameters: &Parameters,
+        guarantee: &VerifiedGuarantee,
+        cost: Cost,
+    ) -> bool {
         let rotation = parameters.get_rotation(guarantee.slot());
-        let reports = self.reports.entry((rotation.end, guarantee.core())).or_default();
-        if reports.len() < get_group_quota(&rotation) {
-            reports.insert(guarantee.report_hash());
+        let (reports, total_cost) =
+            self.reports.entry((rotation.end, guarantee.core())).or_default();
+        if *total_cost + cost <= get_group_quota(&rotation)
+            && reports.insert(guarantee.report_hash())
+        {
+            *total_cost += cost;
         }
         reports.contains(&guarantee.report_hash())
     }

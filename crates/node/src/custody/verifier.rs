@@ -147,9 +147,10 @@ impl Verifier {
         if earliest_slot >= guarantee.get_distribution_end(parameters) {
             return Err(Reason::StaleAnchor.into());
         }
+        let cost = guarantee.get_cost(&*self.chain).ok_or(Reason::UnknownEpoch)?;
         let mut quota = self.quota.lock();
         quota.expire(earliest_slot);
-        if !quota.try_charge(parameters, guarantee) {
+        if !quota.try_charge(parameters, guarantee, cost) {
             return Err(Reason::RateLimited.into());
         }
         Ok(())

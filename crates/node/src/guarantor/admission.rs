@@ -6,8 +6,9 @@ use std::{
 };
 
 use coreguard_protocol::{
-    ChainView, CoreIndex, MAX_CLOCK_SKEW, Package, Public, Quota, Reason, Refusal, SEGMENT_LEN,
-    Slot, WorkPackageHash, messages::GuaranteeKey,
+    ChainView, CoreBudget, CoreIndex, Cost, MAX_CLOCK_SKEW, Package, Public, Quota, Reason,
+    Refusal, SEGMENT_LEN, Slot, WorkPackageHash, WorkReport, WorkReportHash,
+    messages::GuaranteeKey,
 };
 use coreguard_refine::{BuilderAuthorizer, Refiner, can_refine, is_report_of};
 use coreguard_runtime::{Pool, run_blocking};
@@ -66,10 +67,13 @@ pub struct CheckedPackage {
     package: Package,
     authorizer: BuilderAuthorizer,
     quota: Quota,
+    /// Its cost without outputs.
+    cost: Cost,
     assignment: Assignment,
     origin: Origin,
     is_repeated: bool,
-    first_signable_anchor: Slot,
+    /// What an earlier run has used of its budget. It is 0 if that budget exists already.
+    inherited_cost: Cost,
 }
 
 impl CheckedPackage {
@@ -128,17 +132,79 @@ impl Admission {
         if quota.bytes_per_slot.is_some_and(|limit| get_data_len(&package) > limit.get() as usize) {
             return Err(Reason::Oversize.into());
         }
+        let budget = assignment.get_budget(self.chain.parameters());
+        let charged_len = budget.get_charged_len(get_data_len(&package), 0);
+        if charged_len > budget.bytes_per_slot as usize {
+            return Err(Reason::Oversize.into());
+        }
+        let inherited_cost =
+            self.find_inherited_cost(core, &assignment, first_signable_anchor).await;
         let is_repeated = package.anchor_slot() < assignment.guarantee_slot()
             && has_stored_guarantee(&*self.catalog.lock().await, &package).await;
         Ok(CheckedPackage {
             package,
             authorizer,
             quota,
+            cost: budget.get_cost(charged_len),
             assignment,
             origin,
             is_repeated,
-            first_signable_anchor,
+            inherited_cost,
         })
+    }
+
+    /// Charges the outputs in `report`, the result of `job`. It must succeed before that is signed.
+    pub fn settle_cost(&self, job: &Job, report: &WorkReport) -> Result<(), Refusal> {
+        let budget = job.assignment.get_budget(self.chain.parameters());
+        let cost = budget.get_cost(budget.measure_report(report));
+        let admitted_cost = budget.get_cost(budget.get_charged_len(get_data_len(&job.package), 0));
+        if cost > admitted_cost {
+            let mut rates = self.get_rates(job.is_repeated).lock();
+            rates.add_backlog(job.claim.account, cost - admitted_cost, Instant::now());
+        }
+        let key =
+            (self.chain.parameters().get_rotation(job.assignment.guarantee_slot()).end, job.core);
+        let is_covered = match self.budgets.lock().get_mut(&key) {
+            Some(budget) => budget.try_settle(job.package.hash(), cost),
+            None => return Err(Reason::NotAssigned.into()),
+        };
+        if !is_covered {
+            let refusal = Reason::RateLimited.retry_after(self.chain.timing.slot);
+            self.overload.record_refusal(job.core, refusal);
+            return Err(refusal);
+        }
+        Ok(())
+    }
+
+    fn get_rates(&self, is_repeated: bool) -> &Mutex<AdmissionRates> {
+        if is_repeated { &self.repetition_rates } else { &self.rates }
+    }
+
+    /// Returns an upper bound on what an earlier run signed for `core` during `assignment`. The
+    /// signing log has neither cores nor lengths, so the stored guarantees supply those.
+    async fn find_inherited_cost(
+        &self,
+        core: CoreIndex,
+        assignment: &Assignment,
+        first_signable_anchor: Slot,
+    ) -> Cost {
+        let parameters = self.chain.parameters();
+        let rotation = parameters.get_rotation(assignment.guarantee_slot());
+        if rotation.start > first_signable_anchor
+            || self.budgets.lock().contains_key(&(rotation.end, core))
+        {
+            return 0;
+        }
+        let first_anchor_slot =
+            rotation.start.saturating_add(1).saturating_sub(parameters.window_slots());
+        let report_hashes = self.signer.list_signed(first_anchor_slot);
+        if report_hashes.is_empty() {
+            return 0;
+        }
+        let (guard, budget) = (self.catalog.lock().await, assignment.get_budget(parameters));
+        let catalog = guard.clone();
+        let get_cost = move |report_hash| find_report_cost(&catalog, budget, core, report_hash);
+        run_blocking(Pool::Short, || report_hashes.into_iter().map(get_cost).sum()).await
     }
 
     /// Returns a job for `checked`, if there is capacity for it beside `jobs`.
@@ -258,6 +324,7 @@ impl Admission {
             package_hash: claim.package_hash,
             builder: account.1,
             anchor_slot,
+            cost: checked.cost,
             is_share,
             is_repeated: checked.is_repeated,
         };
@@ -271,10 +338,10 @@ impl Admission {
             anchor_slot,
             current_slot,
             data_len,
+            cost: checked.cost,
             quota: checked.quota,
         };
-        let mut rates =
-            if checked.is_repeated { &self.repetition_rates } else { &self.rates }.lock();
+        let mut rates = self.get_rates(checked.is_repeated).lock();
         let jobs = jobs.values().filter(|job| checked.is_repeated || !job.is_repeated);
         (rates.check(arrival, Instant::now()))
             .map_err(|delay| Reason::RateLimited.retry_after(delay))?;
@@ -315,15 +382,8 @@ impl Admission {
         let rotation = parameters.get_rotation(checked.assignment.guarantee_slot());
         let key = (rotation.end, core);
         let create_budget = || {
-            // The log has no cores, so this also counts some reports of the previous rotation.
-            let inherited_count = match rotation.start <= checked.first_signable_anchor {
-                true => self.signer.count_signed(
-                    rotation.start.saturating_add(1).saturating_sub(parameters.window_slots()),
-                ),
-                false => 0,
-            };
             let builder_count = checked.assignment.epoch.roster().iterate_authorizers(core).count();
-            ReportBudget::new(rotation, builder_count, inherited_count)
+            ReportBudget::new(rotation, builder_count, checked.inherited_cost)
         };
         MutexGuard::map(self.budgets.lock(), |budgets| {
             // A share is still admitted in the slot after its rotation.
@@ -362,6 +422,20 @@ pub async fn has_stored_guarantee(catalog: &Catalog, package: &Package) -> bool 
     let guarantees = run_blocking(Pool::Short, move || catalog.find_guarantees(key)).await;
     // Another core's group can sign a report that repeats the package's hash.
     guarantees.into_iter().flatten().any(|guarantee| is_report_of(package, guarantee.report()))
+}
+
+/// Returns what a signed report costs `core`. Without a stored guarantee, it may be the largest.
+fn find_report_cost(
+    catalog: &Catalog,
+    budget: CoreBudget,
+    core: CoreIndex,
+    report_hash: WorkReportHash,
+) -> Cost {
+    match catalog.find_guarantees(GuaranteeKey::Report(report_hash)).into_iter().flatten().next() {
+        Some(guarantee) if guarantee.core() != core => 0,
+        Some(guarantee) => budget.get_cost(budget.measure_report(guarantee.report())),
+        None => budget.get_max_cost(),
+    }
 }
 
 /// Returns a bound on the bytes that are erasure-coded for `package`.

@@ -3,7 +3,8 @@
 use std::{ops::Range, sync::Arc, time::Duration};
 
 use coreguard_protocol::{
-    ChainView, CoreIndex, Epoch, Group, Parameters, PeerDetails, Public, Reason, Slot, ValIndex,
+    ChainView, CoreBudget, CoreIndex, Epoch, Group, Parameters, PeerDetails, Public, Reason, Slot,
+    ValIndex,
 };
 
 use crate::timing::RELEASE_MARGIN;
@@ -48,6 +49,10 @@ impl Assignment {
     /// Returns the slot of this assignment's guarantee. All three guarantors derive the same one.
     pub fn guarantee_slot(&self) -> Slot {
         self.slots.start
+    }
+
+    pub fn get_budget(&self, parameters: &Parameters) -> CoreBudget {
+        CoreBudget::new(parameters, self.epoch.roster())
     }
 
     /// Returns the first slot after this assignment.

@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use super::{
     Handles,
-    admission::has_stored_guarantee,
+    admission::{Admission, has_stored_guarantee},
     bundle::BundleTransfer,
     compute::Computation,
     group::GroupUpdates,
@@ -36,6 +36,7 @@ pub struct Driver {
     load: Arc<LoadMonitor>,
     events: EventSender,
     supervisor: Supervisor,
+    admission: Arc<Admission>,
     distributor: Distributor,
     bundles: Arc<BundleTransfer>,
     scheduler: Arc<Scheduler>,
@@ -46,6 +47,7 @@ pub struct Driver {
 impl Driver {
     pub fn new(
         handles: &Handles,
+        admission: Arc<Admission>,
         distributor: Distributor,
         bundles: Arc<BundleTransfer>,
         scheduler: Arc<Scheduler>,
@@ -60,6 +62,7 @@ impl Driver {
             load: handles.load.clone(),
             events: handles.events.clone(),
             supervisor: handles.supervisor.clone(),
+            admission,
             distributor,
             bundles,
             scheduler,
@@ -140,6 +143,7 @@ impl Driver {
         };
         reservation.finish();
         let shards: Arc<EncodedPackage> = Arc::new(shards);
+        self.admission.settle_cost(job, &report)?;
         let report_hash = report.hash();
         let signed = self.sign_report(job, report_hash).await?;
         let expiry_slot = self.chain.parameters().get_expiry_slot(job.package.anchor_slot());

@@ -81,7 +81,7 @@ pub struct Handles {
 
 pub struct Guarantor {
     chain: Arc<Chain>,
-    admission: Admission,
+    admission: Arc<Admission>,
     jobs: JobTable,
     bundles: Arc<BundleTransfer>,
     scheduler: Arc<Scheduler>,
@@ -109,9 +109,11 @@ impl Guarantor {
         let scheduler = Arc::new(Scheduler::start(chain.clone(), bundles.memory.get_total())?);
         let group = Arc::new(GroupUpdates::new(&handles, settings.shard_relay));
         let overload = Arc::new(OverloadCounters::new(chain.clone()));
-        let admission = Admission::new(&handles, settings, scheduler.clone(), overload.clone());
+        let admission =
+            Arc::new(Admission::new(&handles, settings, scheduler.clone(), overload.clone()));
         let driver = Arc::new(Driver::new(
             &handles,
+            admission.clone(),
             distributor,
             bundles.clone(),
             scheduler.clone(),

@@ -1,6 +1,6 @@
 //! The admission rate of each core, shared equally by its builders.
 //!
-//! Each builder has a backlog of admitted packages. A core drains `PACKAGES_PER_SLOT` in total,
+//! Each builder has a backlog of admitted packages. A core drains one slot of its budget per slot,
 //! split between the builders that have a backlog, so a flood takes only what the others leave.
 //! All three guarantors count the same packages, whichever of them is the lead.
 //! A package with a reservation in the `ReportBudget` adds to the backlog, but never waits for it.
@@ -8,22 +8,21 @@
 
 use std::{collections::BTreeMap, num::NonZeroU32, time::Duration};
 
-use coreguard_protocol::{CoreIndex, Public, Quota, Slot};
+use coreguard_protocol::{CoreIndex, Cost, Public, Quota, SLOT_COST, Slot};
 use coreguard_runtime::RateLimiter;
 use tokio::time::Instant;
 
 use super::scheduler::AccountKey;
 
-const PACKAGES_PER_SLOT: u32 = 2;
 /// The backlog up to which a builder's packages are admitted, so that a few may arrive at once.
-const SUBMISSION_BURST: u32 = 4;
+const SUBMISSION_BURST_SLOTS: u32 = 2;
 /// For the first package of a recent anchor slot, if other builders have taken its reservations.
-const FIRST_PACKAGE_BURST: u32 = 2 * SUBMISSION_BURST;
+const FIRST_PACKAGE_BURST_SLOTS: u32 = 2 * SUBMISSION_BURST_SLOTS;
 /// Three leads that admit at once have not seen each other's packages, and a refused share wastes
 /// what its lead has counted.
-const SHARE_BURST: u32 = 3 * SUBMISSION_BURST;
-/// Reserved packages can exceed `PACKAGES_PER_SLOT`, and must not build a backlog that never drains.
-const MAX_BACKLOG: u32 = SHARE_BURST + SUBMISSION_BURST;
+const SHARE_BURST_SLOTS: u32 = 3 * SUBMISSION_BURST_SLOTS;
+/// Reserved packages can exceed the core's budget, and must not build a backlog that never drains.
+const MAX_BACKLOG_SLOTS: u32 = SHARE_BURST_SLOTS + SUBMISSION_BURST_SLOTS;
 /// The slots of its quota that a builder may use in advance, and three times that for shares.
 const QUOTA_BURST_SLOTS: u32 = 2;
 
@@ -53,6 +52,8 @@ pub struct Arrival {
     pub current_slot: Slot,
     /// The length of its bundle and exports.
     pub data_len: usize,
+    /// Without its outputs, which [`AdmissionRates::add_backlog`] counts later.
+    pub cost: Cost,
     pub quota: Quota,
 }
 
@@ -89,13 +90,28 @@ impl AdmissionRates {
 
     /// Counts a package that has just passed [`Self::check`].
     pub fn charge(&mut self, arrival: Arrival) {
-        let (core, builder) = arrival.account;
-        let backlog = self.cores.entry(core).or_default().entry(builder).or_default();
-        let package_time = self.slot_duration / PACKAGES_PER_SLOT;
-        backlog.drain_time = (backlog.drain_time + package_time).min(package_time * MAX_BACKLOG);
+        let backlog = self.extend_backlog(arrival.account, arrival.cost);
         backlog.newest_anchor_slot = backlog.newest_anchor_slot.max(arrival.anchor_slot);
         let cost = self.slot_duration.mul_f64(arrival.get_quota_cost());
         self.quotas.entry(arrival.account).or_default().reserve(self.update_instant, cost);
+    }
+
+    /// Counts `cost` for a package of `account` that has been admitted.
+    pub fn add_backlog(&mut self, account: AccountKey, cost: Cost, now: Instant) {
+        self.drain_backlogs(now);
+        self.extend_backlog(account, cost);
+    }
+
+    fn extend_backlog(&mut self, (core, builder): AccountKey, cost: Cost) -> &mut Backlog {
+        let (time, max_time) = (self.get_drain_time(cost), self.slot_duration * MAX_BACKLOG_SLOTS);
+        let backlog = self.cores.entry(core).or_default().entry(builder).or_default();
+        backlog.drain_time = (backlog.drain_time + time).min(max_time);
+        backlog
+    }
+
+    fn get_drain_time(&self, cost: Cost) -> Duration {
+        let nanos = self.slot_duration.as_nanos() * u128::from(cost) / u128::from(SLOT_COST);
+        Duration::from_nanos(nanos as u64)
     }
 
     fn get_core_delay(&self, arrival: Arrival) -> Duration {
@@ -107,12 +123,12 @@ impl AdmissionRates {
         let Some(backlog) = backlogs.get(&builder) else { return Duration::ZERO };
         let is_first = arrival.is_recent() && arrival.anchor_slot > backlog.newest_anchor_slot;
         let burst = match (arrival.is_share, is_first) {
-            (true, _) => SHARE_BURST,
-            (false, true) => FIRST_PACKAGE_BURST,
-            (false, false) => SUBMISSION_BURST,
+            (true, _) => SHARE_BURST_SLOTS,
+            (false, true) => FIRST_PACKAGE_BURST_SLOTS,
+            (false, false) => SUBMISSION_BURST_SLOTS,
         };
-        let max_drain_time = self.slot_duration / PACKAGES_PER_SLOT * (burst - 1);
-        backlog.drain_time.saturating_sub(max_drain_time) * backlogs.len() as u32
+        let drain_time = backlog.drain_time + self.get_drain_time(arrival.cost);
+        drain_time.saturating_sub(self.slot_duration * burst) * backlogs.len() as u32
     }
 
     fn get_quota_delay(&self, arrival: Arrival, now: Instant) -> Duration {
@@ -162,13 +178,15 @@ mod tests {
             anchor_slot,
             current_slot,
             data_len: 1_000,
+            cost: SLOT_COST / 2,
             quota: Quota::default(),
         }
     }
 
     fn exhaust_burst(now: Instant) -> AdmissionRates {
         let mut limiter = AdmissionRates::new(SLOT, now);
-        (0..SUBMISSION_BURST).for_each(|_| limiter.admit(build_arrival(1, 5, 10), now).unwrap());
+        (0..2 * SUBMISSION_BURST_SLOTS)
+            .for_each(|_| limiter.admit(build_arrival(1, 5, 10), now).unwrap());
         limiter
     }
 
@@ -215,7 +233,7 @@ mod tests {
             let mut limiter = AdmissionRates::new(SLOT, now);
             for builder in 0..builder_count {
                 let share = Arrival { is_share: true, ..build_arrival(builder, 5, 10) };
-                (0..SHARE_BURST).for_each(|_| limiter.admit(share, now).unwrap());
+                (0..2 * SHARE_BURST_SLOTS).for_each(|_| limiter.admit(share, now).unwrap());
             }
             for is_share in [false, true] {
                 let first = Arrival { is_share, is_reserved, ..build_arrival(0, 10, 10) };
@@ -257,6 +275,8 @@ mod tests {
         assert_eq!(count_admitted([20]), [203]);
         assert_eq!(count_admitted([20, 1]), [103, 100]);
         let counts = count_admitted([20, 10, 2, 1]);
-        assert!(counts.iter().all(|count| (50..=50 + FIRST_PACKAGE_BURST).contains(count)));
+        assert!(
+            counts.iter().all(|count| (50..=50 + 2 * FIRST_PACKAGE_BURST_SLOTS).contains(count))
+        );
     }
 }

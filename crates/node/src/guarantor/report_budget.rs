@@ -1,12 +1,14 @@
 //! The reports that this validator may sign for one core in one rotation.
 //!
-//! Assurers store at most `get_group_quota` reports of a group. Each report needs two of the three
+//! Assurers store reports of a group up to a cost of `get_group_quota`. Each report needs two of the three
 //! guarantors, so the group stays within that if each admits at most two thirds of it.
 //!
-//! Part of the budget is reserved: for each anchor slot, one package of each of up to
+//! Part of the budget is reserved: for each anchor slot, `RESERVATION_COST` for each of up to
 //! `CORE_BUILDER_CAPACITY` builders. A reservation that is unused when its anchor stops being recent
 //! serves a late package of its builder. Each builder keeps one of those, and any further one joins the
 //! unreserved part, which all other packages share.
+//!
+//! A package's outputs are unknown at admission, so its cost is settled before its report is signed.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -14,7 +16,9 @@ use std::{
     ops::Range,
 };
 
-use coreguard_protocol::{CORE_BUILDER_CAPACITY, Public, Slot, WorkPackageHash, get_group_quota};
+use coreguard_protocol::{
+    CORE_BUILDER_CAPACITY, Cost, Public, RESERVATION_COST, Slot, WorkPackageHash, get_group_quota,
+};
 
 pub struct ReportBudget {
     rotation: Range<Slot>,
@@ -23,15 +27,18 @@ pub struct ReportBudget {
     /// The anchor slots and builders of the admitted packages, unless the core has too many builders.
     admitted_anchors: Option<BTreeSet<(Slot, Public)>>,
     /// An upper bound on what an earlier run of this validator signed in `rotation`.
-    inherited_count: usize,
-    admitted_hashes: BTreeSet<WorkPackageHash>,
-    repeated_count: usize,
+    inherited_cost: Cost,
+    /// What is set aside for each admitted package.
+    admitted_costs: BTreeMap<WorkPackageHash, Cost>,
+    /// The sum of `admitted_costs`.
+    admitted_cost: Cost,
+    repeated_cost: Cost,
     /// It never decreases, so that a clock step cannot restore a released reservation.
     current_slot: Slot,
     /// The builders that have used a reservation, for each anchor slot that still has some.
     reserved_builders: BTreeMap<Slot, BTreeSet<Public>>,
     /// The unreserved packages that this validator has admitted as their lead in `current_slot`.
-    led_count: usize,
+    led_cost: Cost,
 }
 
 /// A package that asks for a part of the budget.
@@ -40,6 +47,8 @@ pub struct BudgetRequest {
     pub package_hash: WorkPackageHash,
     pub builder: Public,
     pub anchor_slot: Slot,
+    /// Its cost without outputs.
+    pub cost: Cost,
     pub is_share: bool,
     pub is_repeated: bool,
 }
@@ -54,16 +63,17 @@ pub enum Allocation {
 }
 
 impl ReportBudget {
-    pub fn new(rotation: Range<Slot>, builder_count: usize, inherited_count: usize) -> Self {
+    pub fn new(rotation: Range<Slot>, builder_count: usize, inherited_cost: Cost) -> Self {
         Self {
             reservation_count: builder_count.min(CORE_BUILDER_CAPACITY),
             admitted_anchors: (builder_count <= CORE_BUILDER_CAPACITY).then(BTreeSet::new),
-            inherited_count,
-            admitted_hashes: BTreeSet::new(),
-            repeated_count: 0,
+            inherited_cost,
+            admitted_costs: BTreeMap::new(),
+            admitted_cost: 0,
+            repeated_cost: 0,
             current_slot: rotation.start,
             reserved_builders: BTreeMap::new(),
-            led_count: 0,
+            led_cost: 0,
             rotation,
         }
     }
@@ -73,20 +83,22 @@ impl ReportBudget {
         if current_slot > self.current_slot {
             self.advance_slot(current_slot);
         }
-        if self.admitted_hashes.contains(&request.package_hash) {
+        if self.admitted_costs.contains_key(&request.package_hash) {
             return Some(Allocation::Existing);
         }
         if self.find_reservation(request).is_some() {
-            return Some(Allocation::Reserved);
+            let excess_cost = request.cost.saturating_sub(RESERVATION_COST);
+            return (excess_cost <= self.get_unreserved_cost()).then_some(Allocation::Reserved);
         }
         // The other two leads may be admitting as many at this moment, and this one must accept their shares.
         // Nothing is released in the first slot, so a burst of four needs its lead's third rounded up.
         // If all three leads do that at once, each refuses one share, and a builder may have to retry.
-        let rounding = usize::from(self.current_slot == self.rotation.start);
-        let share_margin = if request.is_share { 0 } else { 2 * (self.led_count + 1) - rounding };
+        let own_share_count = if self.current_slot == self.rotation.start { 1 } else { 2 };
+        let share_margin =
+            if request.is_share { 0 } else { 2 * self.led_cost + own_share_count * request.cost };
         // Anyone can repeat a package, so repetitions take at most half of the unreserved part.
-        let repetition_margin = if request.is_repeated { self.repeated_count } else { 0 };
-        (self.count_unreserved() > share_margin.max(repetition_margin))
+        let repetition_margin = if request.is_repeated { self.repeated_cost } else { 0 };
+        (self.get_unreserved_cost() >= request.cost + share_margin.max(repetition_margin))
             .then_some(Allocation::Unreserved)
     }
 
@@ -101,7 +113,11 @@ impl ReportBudget {
 
     /// Counts a package for which [`Self::check`] has just returned `allocation`.
     pub fn charge(&mut self, request: BudgetRequest, allocation: Allocation) {
-        self.admitted_hashes.insert(request.package_hash);
+        // A reserved package keeps all of its reservation until its outputs are known.
+        let min_cost = if allocation == Allocation::Reserved { RESERVATION_COST } else { 0 };
+        if allocation != Allocation::Existing {
+            self.set_cost(request.package_hash, request.cost.max(min_cost));
+        }
         if let Some(anchors) = self.admitted_anchors.as_mut().filter(|_| !request.is_repeated) {
             anchors.insert((request.anchor_slot, request.builder));
         }
@@ -112,22 +128,38 @@ impl ReportBudget {
                 }
             }
             Allocation::Unreserved => {
-                self.led_count += usize::from(!request.is_share);
-                self.repeated_count += usize::from(request.is_repeated);
+                self.led_cost += request.cost * Cost::from(!request.is_share);
+                self.repeated_cost += request.cost * Cost::from(request.is_repeated);
             }
             Allocation::Existing => {}
         }
     }
 
+    /// Replaces what is set aside for an admitted package by the `cost` of its report. Returns whether
+    /// the budget covers that, as it must before the report is signed.
+    pub fn try_settle(&mut self, package_hash: WorkPackageHash, cost: Cost) -> bool {
+        let is_covered = (self.admitted_costs.get(&package_hash))
+            .is_some_and(|admitted_cost| cost <= admitted_cost + self.get_unreserved_cost());
+        if is_covered {
+            self.set_cost(package_hash, cost);
+        }
+        is_covered
+    }
+
+    fn set_cost(&mut self, package_hash: WorkPackageHash, cost: Cost) {
+        let old_cost = self.admitted_costs.insert(package_hash, cost).unwrap_or(0);
+        self.admitted_cost = self.admitted_cost + cost - old_cost;
+    }
+
     /// Releases the reservations of past slots, except one for each builder that has no other late one.
     fn advance_slot(&mut self, current_slot: Slot) {
-        let (old_start, old_count) = (self.get_reserved_anchors().start, self.count_unreserved());
-        (self.current_slot, self.led_count) = (current_slot, 0);
+        let (old_start, old_cost) = (self.get_reserved_anchors().start, self.get_unreserved_cost());
+        (self.current_slot, self.led_cost) = (current_slot, 0);
         let late_slot = self.get_reserved_anchors().start;
         let retained = self.reserved_builders.split_off(&late_slot);
         let past_builders = mem::replace(&mut self.reserved_builders, retained);
         // It excludes the reservations that other builders or an earlier run have used.
-        let released_count = self.count_unreserved() - old_count;
+        let released_count = ((self.get_unreserved_cost() - old_cost) / RESERVATION_COST) as usize;
         let has_unused_reservation = |builder: &Public| {
             let used_count = past_builders.values().filter(|used| used.contains(builder)).count();
             used_count < (old_start..late_slot).len()
@@ -156,12 +188,13 @@ impl ReportBudget {
         (!request.is_repeated && anchors.contains(&slot) && is_unused).then_some(slot)
     }
 
-    /// Returns the packages that are left beside the unused reservations.
-    fn count_unreserved(&self) -> usize {
+    /// Returns what is left beside the unused reservations.
+    fn get_unreserved_cost(&self) -> Cost {
         let limit = get_group_quota(&self.rotation) * 2 / 3;
         let used_count: usize = self.reserved_builders.values().map(BTreeSet::len).sum();
         let unused_count = self.get_reserved_anchors().len() * self.reservation_count - used_count;
-        limit.saturating_sub(self.inherited_count + self.admitted_hashes.len() + unused_count)
+        let reserved_cost = unused_count as Cost * RESERVATION_COST;
+        limit.saturating_sub(self.inherited_cost + self.admitted_cost + reserved_cost)
     }
 }
 
@@ -182,7 +215,7 @@ mod tests {
         /// Offers 100 new packages like `template`, and returns the number admitted.
         fn count_admitted(&mut self, template: BudgetRequest, current_slot: Slot) -> usize {
             let admit_next = |_: &_| {
-                let package_hash = [self.admitted_hashes.len() as u8; 32].into();
+                let package_hash = [self.admitted_costs.len() as u8; 32].into();
                 self.admit(BudgetRequest { package_hash, ..template }, current_slot).is_some()
             };
             (0..100).filter(admit_next).count()
@@ -196,6 +229,7 @@ mod tests {
             package_hash: package_hash.into(),
             builder: [builder_byte; 32].into(),
             anchor_slot,
+            cost: RESERVATION_COST,
             is_share: true,
             is_repeated: false,
         }
@@ -215,7 +249,7 @@ mod tests {
                 }
                 assert_eq!(budget.admit(build_share(9, slot - 1), slot), None);
             }
-            assert_eq!(budget.admitted_hashes.len() * 3, get_group_quota(&rotation) * 2);
+            assert_eq!(budget.admitted_cost * 3, get_group_quota(&rotation) * 2);
         }
     }
 
@@ -253,16 +287,32 @@ mod tests {
 
     #[test]
     fn third_of_a_lead_is_rounded_down_after_the_first_slot() {
-        let mut budget = ReportBudget::new(ROTATION, 4, 4);
+        let mut budget = ReportBudget::new(ROTATION, 4, 4 * RESERVATION_COST);
         budget.advance_slot(11);
-        assert_eq!(budget.count_unreserved(), 8);
+        assert_eq!(budget.get_unreserved_cost(), 8 * RESERVATION_COST);
         let request = BudgetRequest { is_share: false, ..build_share(0, 0) };
         assert_eq!(budget.count_admitted(request, 11), 1 + 2);
     }
 
     #[test]
+    fn outputs_use_their_own_reservation_and_then_the_unreserved_part() {
+        let mut budget = ReportBudget::new(ROTATION, 4, 0);
+        let [first, second] =
+            [10, 0].map(|slot| BudgetRequest { cost: 1_000, ..build_share(0, slot) });
+        budget.admit(first, 10).unwrap();
+        budget.admit(build_share(0, 1), 10).unwrap();
+        assert_eq!(budget.admit(second, 10), Some(Allocation::Unreserved));
+        let max_cost = budget.get_unreserved_cost() + second.cost;
+        assert!(!budget.try_settle(second.package_hash, max_cost + 1));
+        assert!(budget.try_settle(second.package_hash, max_cost));
+        assert!(!budget.try_settle(first.package_hash, RESERVATION_COST + 1));
+        assert!(budget.try_settle(first.package_hash, first.cost));
+        assert_eq!(budget.get_unreserved_cost(), RESERVATION_COST - first.cost);
+    }
+
+    #[test]
     fn reports_of_an_earlier_run_use_only_the_unreserved_part() {
-        let mut budget = ReportBudget::new(ROTATION, 1, 2 * LIMIT);
+        let mut budget = ReportBudget::new(ROTATION, 1, get_group_quota(&ROTATION));
         assert_eq!(budget.count_admitted(build_share(0, 15), 15), 1);
     }
 }

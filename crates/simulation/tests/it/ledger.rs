@@ -5,7 +5,7 @@
 use std::{path::Path, time::Duration};
 
 use coreguard_ledger::{Header, Height, Position, Request};
-use coreguard_protocol::{CoreIndex, codec, get_group_quota, messages::kind};
+use coreguard_protocol::{CoreBudget, CoreIndex, codec, messages::kind};
 use coreguard_simulation::{Cluster, ClusterConfig, FaultyPeer, HostIndex, RepeatedKey};
 use coreguard_store::{Fault, FaultKind};
 use futures::future::join_all;
@@ -210,7 +210,9 @@ fn flood_of_two_guarantors_delays_no_other_core() {
         let (pair, slot) = (cluster.get_pair(0), cluster.get_slot());
         let (template, peer) = (prepare_small(cluster, 0), FaultyPeer::start(cluster, pair[0]));
         // Each validator gets a whole quota of reports that no other one has.
-        let quota = get_group_quota(&cluster.parameters().get_rotation(slot));
+        let quota = CoreBudget::find(&*cluster.schedule, slot)
+            .unwrap()
+            .get_group_report_limit(&cluster.parameters().get_rotation(slot));
         for host in cluster.list_running_hosts() {
             let forgeries = Vec::from_iter(
                 (0..quota).map(|_| cluster.forge(&template, RepeatedKey::SegmentsRoot, pair, slot)),

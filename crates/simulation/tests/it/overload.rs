@@ -2,6 +2,7 @@
 
 #![allow(clippy::unwrap_used, reason = "a panic fails the test")]
 
+mod budgets;
 mod capacity;
 mod common_start;
 mod floods;

@@ -5,8 +5,8 @@ use std::{collections::BTreeMap, fmt::Display, net::SocketAddr, sync::Arc};
 use anyhow::ensure;
 use coreguard_network::{Endpoint, EndpointConfig, Role, TrafficClass, bind_socket};
 use coreguard_protocol::{
-    ChainView, EpochIndex, Network, PeerDetails, RecordList, Schedule, ScheduleRecord, Seed,
-    Validator, codec,
+    ChainView, DEFAULT_PACKAGES_PER_SLOT, EpochIndex, Network, PeerDetails, RecordList, Schedule,
+    ScheduleRecord, Seed, Validator, codec,
     development::{build_roster, get_authority_seed, select_block_ms},
     messages::{MAX_LISTED_RECORDS, MAX_SMALL_MESSAGE_LEN, kind},
 };
@@ -50,6 +50,10 @@ pub(super) fn build_base_schedule(
     let mut roster = build_roster(addresses, authorizers, code_hashes.collect());
     let default_block_ms = select_block_ms(&parameters, nodes.len().div_ceil(host_count));
     roster.set_block_ms(scenario.cluster.block_ms.unwrap_or(default_block_ms));
+    roster.set_packages_per_slot(
+        scenario.cluster.packages_per_slot.unwrap_or(DEFAULT_PACKAGES_PER_SLOT),
+    );
+    roster.set_bytes_per_slot(scenario.cluster.bytes_per_slot);
     let last_slot = timebase.get_network_slot(timebase.get_time(scenario.slots));
     let record = ScheduleRecord {
         first_epoch: 0,

@@ -96,6 +96,8 @@ pub struct ClusterSpec {
     pub link_mbit: Option<f64>,
     pub cache_mib: Option<u32>,
     pub block_ms: Option<u32>,
+    pub packages_per_slot: Option<u32>,
+    pub bytes_per_slot: Option<u32>,
     #[serde(default)]
     pub import_path: ImportPath,
     /// Empty without regions.

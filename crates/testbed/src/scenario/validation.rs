@@ -1,6 +1,6 @@
 //! Checks on values and on references between a scenario's tables.
 
-use coreguard_protocol::BLOCK_MS_RANGE;
+use coreguard_protocol::{BLOCK_MS_RANGE, BYTES_PER_SLOT_RANGE, PACKAGES_PER_SLOT_RANGE};
 
 use super::{
     BottleneckSpec, ClusterSpec, Expectation, Fault, FaultKind, Hardware, Load, Pick, ProgramKind,
@@ -150,10 +150,14 @@ fn validate_cluster(cluster: &ClusterSpec) -> Result<(), String> {
     for (key, cap) in [("cpu_cores", cluster.cpu_cores), ("link_mbit", cluster.link_mbit)] {
         cap.map_or(Ok(()), |value| check_range(key, value, 0.001, 1e9))?;
     }
-    let (min, max) = (*BLOCK_MS_RANGE.start(), *BLOCK_MS_RANGE.end());
-    cluster
-        .block_ms
-        .map_or(Ok(()), |value| check_range("block_ms", value.into(), min.into(), max.into()))?;
+    for (key, value, range) in [
+        ("block_ms", cluster.block_ms, BLOCK_MS_RANGE),
+        ("packages_per_slot", cluster.packages_per_slot, PACKAGES_PER_SLOT_RANGE),
+        ("bytes_per_slot", cluster.bytes_per_slot, BYTES_PER_SLOT_RANGE),
+    ] {
+        let (min, max) = range.into_inner();
+        value.map_or(Ok(()), |value| check_range(key, value.into(), min.into(), max.into()))?;
+    }
     check_range("loss", cluster.loss, 0.0, 1.0)?;
     check_range("jitter_ms", cluster.jitter_ms, 0.0, 1e6)?;
     if let Some(BottleneckSpec { validators, mbit }) = cluster.bottleneck {
