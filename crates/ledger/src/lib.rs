@@ -39,7 +39,7 @@ pub use history::{
     CoreHistory, EventProof, EventRange, EventSource, EventTrees, InvalidProof, Outcome,
     RangeProof, SlotEvents, Span, SummaryProof,
 };
-pub use holdings::{Holdings, Permission, StatementDraft};
+pub use holdings::{Holdings, InheritedDraft, MAX_INHERITED_COUNT, Permission, StatementDraft};
 pub use keys::{KeyAnnouncement, VoterSecret, VoterSignature};
 pub use message::{Contribution, Envelope, Message, Proposal, SignedStatement};
 pub use request::{

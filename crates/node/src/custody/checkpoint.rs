@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep};
 
 use super::{
     Custody, DataDirectory, Synchronizer,
+    entries::record_loss,
     inheritance::save_unchecked_closed_end,
     progress::load_state,
     seals::{CLOSURE_STATE, Closure, SETTLED_END_STATE},
@@ -46,6 +47,7 @@ fn detect_loss(store: &Store, checkpoint: &[u8]) -> Result<bool, Error> {
     let has_lost = store.has_lost_records(checkpoint)?;
     if has_lost {
         tracing::warn!("retained entries are missing from the sections; fetching them from peers");
+        record_loss(store);
     }
     Ok(has_lost)
 }
