@@ -135,6 +135,8 @@ pub const UNLOCK_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 /// Short slots do not make a link or a disk faster.
 const MIN_PUSH_TIMEOUT: Duration = Duration::from_secs(6);
+/// Nor do they shorten the round trip between two guarantors.
+const MIN_PARENT_LOOKUP_DELAY: Duration = Duration::from_millis(300);
 /// A relayed shard takes two round trips, which may be intercontinental, and a commit.
 const RELAYED_PATH_TIME: Duration = Duration::from_millis(650);
 const FORWARD_INTERVAL_PER_VALIDATOR: Duration = Duration::from_micros(20);
@@ -155,6 +157,8 @@ pub struct Timing {
     pub overload_retry_delay: Duration,
     /// How long one fetch of imported segments may take.
     pub import_timeout: Duration,
+    /// How long a job waits for the group's guarantee of its parent before it also asks peers.
+    pub parent_lookup_delay: Duration,
     /// How long a signer waits for a second signature before it shares the bundle again.
     pub share_repeat_delay: Duration,
     /// The first delay after a failed stream of group updates.
@@ -209,6 +213,7 @@ impl Timing {
 
             overload_retry_delay: slot / 4,
             import_timeout: slot * 2,
+            parent_lookup_delay: MIN_PARENT_LOOKUP_DELAY.max(slot / 12),
             share_repeat_delay: slot / 12,
             group_retry_delay: slot / 24,
 

@@ -145,9 +145,25 @@ impl Driver {
         let shards: Arc<EncodedPackage> = Arc::new(shards);
         self.admission.settle_cost(job, &report)?;
         let report_hash = report.hash();
-        let signed = self.sign_report(job, report_hash).await?;
         let expiry_slot = self.chain.parameters().get_expiry_slot(job.package.anchor_slot());
         self.custody.cache.insert(bundle.encoded().clone(), exports, &shards, expiry_slot);
+        job.update(|state| state.handle_exports(report.package_spec.exports_root));
+
+        let wait_for_eviction = async || {
+            reservation.wait_until_evicted().await;
+            self.overload.record_cancellation(job.core);
+            RequestError::from(Reason::NoCosigner.retry_after(self.chain.timing.slot))
+        };
+        let parents = self.bundles.verify_parents(job, bundle.mappings());
+        tokio::select! {
+            biased;
+            result = timeout_at(job.release_deadline, parents) => {
+                result.map_err(|_| Reason::NotAssigned)??;
+            }
+            () = job.collector.wait_until_settled() => return Ok(()),
+            error = wait_for_eviction() => return Err(error),
+        }
+        let signed = self.sign_report(job, report_hash).await?;
 
         let guarantee_and_scatter = async {
             let guarantee = tokio::select! {
@@ -155,10 +171,7 @@ impl Driver {
                 guarantee = timeout_at(job.release_deadline, self.form_guarantee(job, report)) => {
                     guarantee.map_err(|_| Reason::NoCosigner)??
                 }
-                () = reservation.wait_until_evicted() => {
-                    self.overload.record_cancellation(job.core);
-                    return Err(Reason::NoCosigner.retry_after(self.chain.timing.slot).into());
-                }
+                error = wait_for_eviction() => return Err(error),
                 never = self.distributor.take_over_early(&mut scatter_task, &shards) => match never {},
                 never = self.bundles.repeat_shares(job, &bundle, &self.load) => match never {},
             };

@@ -113,6 +113,12 @@ impl Job {
         self.wait_for(|state| condition(state).then_some(())).await;
     }
 
+    /// Returns a future that ends at the first update after this call.
+    pub fn watch_update(&self) -> impl Future<Output = ()> + use<> {
+        let mut receiver = self.state.subscribe();
+        async move { drop(receiver.changed().await) }
+    }
+
     /// Counts one more source of the bundle, until the guard is dropped.
     pub fn register_source(&self) -> impl Drop + use<'_> {
         self.update_reception(|reception| reception.source_count += 1);

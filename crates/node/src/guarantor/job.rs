@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use coreguard_protocol::{
-    Reason, Refusal, ValIndex, ValSignature, VerifiedBundle, VerifiedGuarantee, WorkReportHash,
+    Reason, Refusal, SegmentTreeRoot, ValIndex, ValSignature, VerifiedBundle, VerifiedGuarantee,
+    WorkReportHash,
     messages::{self, Progress, ReportSignature},
 };
 use jam_std_common::GUARANTEE_MIN_SIGNATURES;
@@ -28,6 +29,8 @@ pub struct JobState {
     shares: BTreeMap<ValIndex, ShareState>,
     /// The co-guarantors can form it in any stage.
     guarantee: Option<VerifiedGuarantee>,
+    /// The root of the exports that this guarantor has computed.
+    segments_root: Option<SegmentTreeRoot>,
 }
 
 /// This guarantor's own progress, in order.
@@ -74,6 +77,7 @@ impl JobState {
             has_earlier_guarantee: false,
             shares: BTreeMap::new(),
             guarantee: None,
+            segments_root: None,
         }
     }
 
@@ -103,6 +107,12 @@ impl JobState {
 
     pub fn set_is_advancing(&mut self, is_advancing: bool) {
         self.stage = Stage::Computing { is_advancing };
+    }
+
+    /// The job then only waits for the guarantees of its parents.
+    pub fn handle_exports(&mut self, segments_root: SegmentTreeRoot) {
+        self.segments_root = Some(segments_root);
+        self.set_is_advancing(false);
     }
 
     /// Keeps the first signature of `signer`, which must be verified.
@@ -212,6 +222,18 @@ impl JobState {
 
     pub fn guarantee(&self) -> Option<&VerifiedGuarantee> {
         self.guarantee.as_ref()
+    }
+
+    pub fn segments_root(&self) -> Option<SegmentTreeRoot> {
+        self.segments_root
+    }
+
+    /// Returns the root of the own exports, unless the job has failed or its guarantee has another.
+    pub fn get_usable_root(&self) -> Option<SegmentTreeRoot> {
+        self.segments_root.filter(|&root| match &self.guarantee {
+            Some(guarantee) => guarantee.segments_root() == root,
+            None => self.get_failure().is_none(),
+        })
     }
 
     pub fn needs_share(&self, receiver: ValIndex) -> bool {

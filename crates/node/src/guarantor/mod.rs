@@ -82,7 +82,7 @@ pub struct Handles {
 pub struct Guarantor {
     chain: Arc<Chain>,
     admission: Arc<Admission>,
-    jobs: JobTable,
+    jobs: Arc<JobTable>,
     bundles: Arc<BundleTransfer>,
     scheduler: Arc<Scheduler>,
     driver: Arc<Driver>,
@@ -97,15 +97,9 @@ impl Guarantor {
         distributor: Distributor,
         settings: &Settings,
     ) -> io::Result<Self> {
-        let Handles { chain, endpoint, recovery, supervisor, .. } = &handles;
-        let bundles = Arc::new(BundleTransfer::new(
-            chain.clone(),
-            endpoint.clone(),
-            recovery.clone(),
-            handles.refiner.clone(),
-            supervisor.clone(),
-            settings,
-        ));
+        let Handles { chain, supervisor, .. } = &handles;
+        let jobs = Arc::new(JobTable::default());
+        let bundles = Arc::new(BundleTransfer::new(&handles, jobs.clone(), settings));
         let scheduler = Arc::new(Scheduler::start(chain.clone(), bundles.memory.get_total())?);
         let group = Arc::new(GroupUpdates::new(&handles, settings.shard_relay));
         let overload = Arc::new(OverloadCounters::new(chain.clone()));
@@ -121,7 +115,7 @@ impl Guarantor {
             overload.clone(),
         ));
         supervisor.spawn_service("prefault", driver.clone().prefault_memory());
-        let (chain, jobs) = (handles.chain, JobTable::default());
+        let chain = handles.chain;
         Ok(Self { chain, admission, jobs, bundles, scheduler, driver, group, overload })
     }
 

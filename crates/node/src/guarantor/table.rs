@@ -6,6 +6,7 @@ use coreguard_protocol::{
     PeerId, Public, Reason, Refusal, Slot, ValIndex, WorkPackageHash,
     messages::{GuarantorLoad, Stage},
 };
+use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use tokio::{
     sync::Notify,
@@ -84,6 +85,33 @@ impl JobTable {
                 return;
             }
             job_created.await;
+        }
+    }
+
+    /// Returns the jobs that `is_match` accepts.
+    pub fn list_jobs(&self, is_match: impl Fn(&Job) -> bool) -> Vec<Arc<Job>> {
+        self.jobs.lock().values().filter(|job| is_match(job)).cloned().collect()
+    }
+
+    /// Waits until `select` returns a value for the jobs that `is_match` accepts.
+    pub async fn wait_for<T>(
+        &self,
+        is_match: impl Fn(&Job) -> bool,
+        select: impl Fn(&[Arc<Job>]) -> Option<T>,
+    ) -> T {
+        loop {
+            let job_created = self.job_created.notified();
+            let jobs = self.list_jobs(&is_match);
+            let mut updates =
+                FuturesUnordered::from_iter(jobs.iter().map(|job| job.watch_update()));
+            if let Some(value) = select(&jobs) {
+                return value;
+            }
+            tokio::select! {
+                biased;
+                () = job_created => {}
+                Some(()) = updates.next() => {}
+            }
         }
     }
 

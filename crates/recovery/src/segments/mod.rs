@@ -178,9 +178,15 @@ impl Recovery {
         let mut segments = Vec::new();
         for selection in selections.iter().filter(|selection| !selection.guarantees.is_empty()) {
             if let Some(exports) = self.get_cached_exports(selection.root(), source) {
-                segments.extend(ProvenSegment::select(&exports, &selection.indices));
+                segments.extend(self.select_cached(&exports, &selection.indices));
             }
         }
+        segments
+    }
+
+    /// Returns the segments at `indices` of `exports`, which came from the local cache.
+    pub fn select_cached(&self, exports: &Exports, indices: &[u16]) -> Vec<ProvenSegment> {
+        let segments = Vec::from_iter(ProvenSegment::select(exports, indices));
         self.update_stats(|stats| stats.cache_segment_count += segments.len() as u64);
         segments
     }

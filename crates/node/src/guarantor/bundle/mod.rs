@@ -13,7 +13,8 @@
 //! | `chaining` | Passes a long share from one co-guarantor to the other |
 //! | `source` | Lets uploads and shares of one package race |
 //! | `buffer` | Holds the bytes of one source, which are forwarded while they arrive |
-//! | `resolution` | Matches the imports to guarantees |
+//! | `parents` | Finds the packages that the imports name, also while those are in flight |
+//! | `resolution` | Matches the imports to those packages |
 //! | `imports` | Holds the imported segments of a job |
 //! | `stripes` | Fetches them, together with the co-guarantors |
 
@@ -21,6 +22,7 @@ mod buffer;
 mod chaining;
 mod forwarding;
 mod imports;
+mod parents;
 mod resolution;
 mod shares;
 mod sharing;
@@ -30,13 +32,13 @@ mod stripes;
 mod upload;
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     sync::{Arc, Weak, atomic::AtomicU32},
     time::Duration,
 };
 
 use coreguard_network::Endpoint;
-use coreguard_protocol::ValIndex;
+use coreguard_protocol::{ValIndex, messages::GuaranteeKey};
 use coreguard_recovery::Recovery;
 use coreguard_refine::Refiner;
 use parking_lot::Mutex;
@@ -46,10 +48,11 @@ use self::{
     chaining::{ChainedParts, DirectReader},
     imports::Imports,
 };
-use super::handle::Job;
+use super::{Handles, handle::Job, table::JobTable};
 use crate::{
     ImportPath, Settings,
     chain::Chain,
+    custody::Custody,
     limits::{EvictingBudget, MemoryBudget},
     supervisor::Supervisor,
 };
@@ -60,6 +63,8 @@ const MEMORY_SHARE_COUNT: usize = 4;
 /// Receives and sends the bundles of admitted jobs.
 pub struct BundleTransfer {
     chain: Arc<Chain>,
+    custody: Arc<Custody>,
+    jobs: Arc<JobTable>,
     endpoint: Endpoint,
     recovery: Recovery,
     refiner: Arc<dyn Refiner>,
@@ -77,8 +82,10 @@ pub struct BundleTransfer {
 #[derive(Default)]
 pub struct Assembly {
     imports: watch::Sender<Weak<Imports>>,
-    /// Whether this guarantor has matched the imports and prerequisites to guarantees.
+    /// Whether this guarantor has matched the imports and prerequisites to their parents.
     is_resolved: watch::Sender<bool>,
+    /// The keys that it has matched to its own exports, and not to a guarantee.
+    unverified_parents: Mutex<BTreeSet<GuaranteeKey>>,
     /// By sender, until a share takes them.
     chained_parts: watch::Sender<BTreeMap<ValIndex, ChainedParts>>,
     /// Counts the uploads that were shared. A failed share of an earlier one is ignored.
@@ -88,23 +95,18 @@ pub struct Assembly {
 }
 
 impl BundleTransfer {
-    pub fn new(
-        chain: Arc<Chain>,
-        endpoint: Endpoint,
-        recovery: Recovery,
-        refiner: Arc<dyn Refiner>,
-        supervisor: Supervisor,
-        settings: &Settings,
-    ) -> Self {
+    pub fn new(handles: &Handles, jobs: Arc<JobTable>, settings: &Settings) -> Self {
         let memory_bytes = (settings.package_memory_mib.get() as usize) << 20;
         let share_bytes = memory_bytes / MEMORY_SHARE_COUNT;
         let create_budget = |len| EvictingBudget::new(MemoryBudget::new(len, len), Duration::ZERO);
         Self {
-            chain,
-            endpoint,
-            recovery,
-            refiner,
-            supervisor,
+            chain: handles.chain.clone(),
+            custody: handles.custody.clone(),
+            jobs,
+            endpoint: handles.endpoint.clone(),
+            recovery: handles.recovery.clone(),
+            refiner: handles.refiner.clone(),
+            supervisor: handles.supervisor.clone(),
             import_path: settings.import_path,
             memory: MemoryBudget::new(memory_bytes, share_bytes),
             upload_memory: create_budget(share_bytes),

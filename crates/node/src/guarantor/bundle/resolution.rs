@@ -1,15 +1,16 @@
-//! Ties a package's imports and prerequisites to guarantees that this validator verified itself.
+//! Ties a package's imports and prerequisites to guarantees that this validator verified itself, or
+//! to exports that it computed itself.
 
 use std::collections::BTreeMap;
 
-use coreguard_network::TrafficClass;
+use coreguard_coding::Exports;
 use coreguard_protocol::{
     Mappings, Reason, SegmentId, SegmentTreeRoot, VerifiedGuarantee,
     messages::{GuaranteeKey, MAX_GUARANTEES_PER_KEY},
 };
 use coreguard_recovery::SegmentSelection;
 
-use super::BundleTransfer;
+use super::{BundleTransfer, parents::Parent};
 use crate::{Milestone, guarantor::handle::Job};
 
 /// What a package determines about its bundle, before any imported data is fetched.
@@ -17,6 +18,7 @@ use crate::{Milestone, guarantor::handle::Job};
 pub struct ResolvedImports {
     pub mappings: Mappings,
     guarantees_by_root: BTreeMap<SegmentTreeRoot, Vec<VerifiedGuarantee>>,
+    pub own_exports: BTreeMap<SegmentTreeRoot, Exports>,
 }
 
 impl ResolvedImports {
@@ -26,36 +28,45 @@ impl ResolvedImports {
         for import in package.contents().import_specs() {
             indices_by_key.entry(import.root.into()).or_default().push(import.index);
         }
-        let keys = package.list_dependencies();
-        let guarantees_by_key = find_retained_guarantees(transfer, &keys).await?;
-
         let mut resolved = Self::default();
-        for (key, guarantees) in keys.into_iter().zip(guarantees_by_key) {
+        for (key, parent) in transfer.find_parents(job).await? {
             // A prerequisite only has to exist.
             let Some(indices) = indices_by_key.get(&key) else { continue };
-            if get_export_count(&guarantees)
-                .is_some_and(|count| indices.iter().any(|&index| index >= count))
-            {
+            let (root, export_count) = match parent {
+                Parent::Guaranteed(guarantees) => {
+                    let (root, count) =
+                        (guarantees[0].segments_root(), get_export_count(&guarantees));
+                    resolved.guarantees_by_root.entry(root).or_default().extend(guarantees);
+                    (root, count)
+                }
+                Parent::Refined(exports) => {
+                    let (root, count) = (exports.root().into(), exports.count() as u16);
+                    resolved.own_exports.insert(root, exports);
+                    (root, Some(count))
+                }
+            };
+            if export_count.is_some_and(|count| indices.iter().any(|&index| index >= count)) {
                 return Err(Reason::IndexOutOfRange);
             }
-            let root = guarantees[0].segments_root();
             if let GuaranteeKey::Package(package_hash) = key {
                 resolved.mappings.insert(package_hash, root);
             }
-            resolved.guarantees_by_root.entry(root).or_default().extend(guarantees);
         }
         job.record(Milestone::Resolved);
         job.assembly.is_resolved.send_replace(true);
         Ok(resolved)
     }
 
-    /// Groups `ids`, which are imports of the package, by their root.
+    /// Groups `ids`, which are imports of the package, by their root. It omits those that only
+    /// `own_exports` has.
     pub fn select(&self, ids: &[SegmentId]) -> Vec<SegmentSelection> {
-        let to_selection = |ids: &[SegmentId]| SegmentSelection {
-            guarantees: self.guarantees_by_root[&ids[0].0].clone(),
-            indices: ids.iter().map(|&(_, index)| index).collect(),
+        let to_selection = |ids: &[SegmentId]| {
+            Some(SegmentSelection {
+                guarantees: self.guarantees_by_root.get(&ids[0].0)?.clone(),
+                indices: ids.iter().map(|&(_, index)| index).collect(),
+            })
         };
-        ids.chunk_by(|left, right| left.0 == right.0).map(to_selection).collect()
+        ids.chunk_by(|left, right| left.0 == right.0).filter_map(to_selection).collect()
     }
 }
 
@@ -64,32 +75,4 @@ fn get_export_count(guarantees: &[VerifiedGuarantee]) -> Option<u16> {
     let count = guarantees.first()?.export_count();
     let is_agreed = guarantees.iter().all(|guarantee| guarantee.export_count() == count);
     (is_agreed && guarantees.len() < MAX_GUARANTEES_PER_KEY).then_some(count)
-}
-
-/// Returns, for each key, at least one guarantee that is inside retention.
-async fn find_retained_guarantees(
-    transfer: &BundleTransfer,
-    keys: &[GuaranteeKey],
-) -> Result<Vec<Vec<VerifiedGuarantee>>, Reason> {
-    if keys.is_empty() {
-        return Ok(Vec::new());
-    }
-    let found = transfer.recovery.find_guarantees(keys, TrafficClass::Critical).await;
-    let mut found = found.map_err(|_| Reason::NotSynced)?;
-    for (key, guarantees) in keys.iter().zip(&mut found) {
-        if matches!(key, GuaranteeKey::Package(_)) && guarantees.len() > 1 {
-            let correct = transfer.recovery.resolve_dispute(guarantees, &transfer.refiner).await;
-            *guarantees = vec![correct.ok_or(Reason::Disputed)?];
-        }
-    }
-    let slot = transfer.chain.get_current_slot();
-    (found.into_iter())
-        .map(|mut guarantees| {
-            if guarantees.is_empty() {
-                return Err(Reason::UnknownRoot);
-            }
-            guarantees.retain(|guarantee| !guarantee.is_expired(transfer.chain.parameters(), slot));
-            if guarantees.is_empty() { Err(Reason::Expired) } else { Ok(guarantees) }
-        })
-        .collect()
 }

@@ -215,8 +215,14 @@ impl<'a> StripedFetch<'a> {
     }
 
     fn find_cached(&self, ids: &[SegmentId]) -> Vec<ProvenSegment> {
-        let selections = self.resolved.select(ids);
-        self.transfer.recovery.find_cached_segments(&selections, self.get_options().source)
+        let (recovery, source) = (&self.transfer.recovery, self.get_options().source);
+        let find = |ids: &[SegmentId]| match self.resolved.own_exports.get(&ids[0].0) {
+            Some(exports) => {
+                recovery.select_cached(exports, &Vec::from_iter(ids.iter().map(|id| id.1)))
+            }
+            None => recovery.find_cached_segments(&self.resolved.select(ids), source),
+        };
+        ids.chunk_by(|left, right| left.0 == right.0).flat_map(find).collect()
     }
 
     /// Fetches those of `ids` that are missing from the exporters or the assurers.
