@@ -22,8 +22,12 @@ use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
-    Error, RequestError, addresses::AddressFetcher, builders::BuilderCache,
-    certification::CertifiedReports, read_retries::ReadRetries, submit::SlowGuarantors,
+    Error, RequestError,
+    addresses::AddressFetcher,
+    builders::BuilderCache,
+    certification::CertifiedReports,
+    read_retries::ReadRetries,
+    submit::{RunningPackages, SlowGuarantors},
 };
 
 /// The limit on one small request, including its handshake.
@@ -90,6 +94,7 @@ pub struct Client {
     pub(crate) address_book: Arc<AddressBook>,
     pub(crate) clock: Arc<FlooredClock>,
     pub(crate) slow_guarantors: Arc<SlowGuarantors>,
+    pub(crate) running_packages: Arc<RunningPackages>,
     pub(crate) builders: Arc<BuilderCache>,
     pub(crate) read_retries: Arc<ReadRetries>,
     pub(crate) certified_reports: Arc<CertifiedReports>,
@@ -158,6 +163,7 @@ impl Client {
             endpoint,
             clock,
             slow_guarantors: Arc::default(),
+            running_packages: Arc::default(),
             builders: Arc::default(),
             read_retries: Arc::default(),
             certified_reports: Arc::default(),

@@ -71,7 +71,11 @@ fn create_temporary_file(path: &Path, mode: u32) -> io::Result<NamedTempFile> {
         })
 }
 
-fn write_temporary_file(path: &Path, contents: &[u8], mode: u32) -> io::Result<NamedTempFile> {
+pub(crate) fn write_temporary_file(
+    path: &Path,
+    contents: &[u8],
+    mode: u32,
+) -> io::Result<NamedTempFile> {
     let mut file = create_temporary_file(path, mode)?;
     let direct_len = write_direct(file.as_file(), contents)?;
     file.write_all(&contents[direct_len..])?;

@@ -2,6 +2,7 @@
 //!
 //! A [`Client`] submits packages with failover and reads them back. It trusts no validator: each
 //! guarantee, certificate, bundle and segment is verified before it is returned.
+//! A [`ChainSubmitter`] pipelines the blocks of a rollup.
 //! `examples/rollup` is a complete rollup, and [`authority`] keeps a network's schedule signed.
 //!
 //! With `coreguard devnet --dir devnet` running:
@@ -71,7 +72,8 @@ pub use read::{compute_file_root, is_published_file};
 pub use record_comparison::ContradictedRecord;
 pub use status::{NetworkStatus, ReplacedValidator, RollupStatus, ValidatorStatus};
 pub use submit::{
-    AttemptError, Cause, ClockOffset, EventHandler, EventKind, Evidence, Journal, JournalEntry,
-    JournalError, Lateness, ReportCheck, ReportMismatch, SubmitError, SubmitEvent, SubmitOptions,
+    AttemptError, Cause, ChainError, ChainJournal, ChainOptions, ChainSubmitter, ClockOffset,
+    EventHandler, EventKind, Evidence, Journal, JournalEntry, JournalError, Lateness, PendingBlock,
+    ReportCheck, ReportMismatch, SubmitError, SubmitEvent, SubmitOptions,
 };
 pub use work::{PackageBuilder, SignedPackage, Work};

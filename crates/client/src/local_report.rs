@@ -1,17 +1,25 @@
 //! Computes a package's report without its guarantors.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
 
 use bytes::Bytes;
+use coreguard_coding::Exports;
 use coreguard_network::TrafficClass;
 use coreguard_protocol::{
-    Mappings, Package, Refusal, VerifiedBundle, WorkReport, codec::Encode, messages::GuaranteeKey,
+    Mappings, Package, Refusal, RootIdentifier, VerifiedBundle, WorkReport, codec::Encode,
+    messages::GuaranteeKey,
 };
 use coreguard_recovery::{ProvenSegment, SegmentSelection, Source};
 use coreguard_refine::{BuiltinRefiner, ItemOutput, RefinedBundle, Refiner, compute_report};
 use coreguard_runtime::{Pool, run_blocking};
 
 use crate::{Client, Error, SignedPackage};
+
+/// The exports of a package that this client has computed, and the name under which they are imported.
+pub(crate) type KnownExports = (RootIdentifier, Exports);
 
 impl Client {
     /// Fetches the imports of `package`, and returns the only report that honest guarantors sign.
@@ -20,9 +28,20 @@ impl Client {
         package: &SignedPackage,
         refiner: Arc<dyn Refiner>,
     ) -> Result<WorkReport, Error> {
+        Ok(self.compute_package(package, refiner, None).await?.0)
+    }
+
+    /// As [`Self::compute_report`], but it fetches nothing of `known`, and also returns the exports.
+    pub(crate) async fn compute_package(
+        &self,
+        package: &SignedPackage,
+        refiner: Arc<dyn Refiner>,
+        known: Option<KnownExports>,
+    ) -> Result<(WorkReport, Exports), Error> {
         let code = self.parameters().code();
-        self.use_bundle(package, &refiner.clone(), move |bundle| {
-            Ok(compute_report(&*refiner, code, &bundle).map_err(Error::Report)?.report)
+        self.use_bundle(package, &refiner.clone(), known, move |bundle| {
+            let computed = compute_report(&*refiner, code, &bundle).map_err(Error::Report)?;
+            Ok((computed.report, computed.exports))
         })
         .await
     }
@@ -35,7 +54,7 @@ impl Client {
     ) -> Result<WorkReport, Error> {
         let (code, refiner): (_, Arc<dyn Refiner>) =
             (self.parameters().code(), Arc::new(BuiltinRefiner));
-        self.use_bundle(package, &refiner, move |bundle| {
+        self.use_bundle(package, &refiner, None, move |bundle| {
             let refined = RefinedBundle::from_outputs(&bundle, outputs.into_iter().map(Ok));
             Ok(refined.map_err(Error::Report)?.encode(code).report)
         })
@@ -47,12 +66,13 @@ impl Client {
         &self,
         package: &SignedPackage,
         refiner: &Arc<dyn Refiner>,
+        known: Option<KnownExports>,
         task: impl FnOnce(VerifiedBundle) -> Result<T, Error> + Send + 'static,
     ) -> Result<T, Error> {
         let extrinsics = package.extrinsics.clone();
         let package = Package::decode(&package.encoded)
             .map_err(|error| Error::InvalidPackage(Refusal::from(error).reason))?;
-        let (mappings, imports) = self.fetch_imports(&package, refiner).await?;
+        let (mappings, imports) = self.fetch_imports(&package, refiner, known).await?;
         run_blocking(Pool::Long, move || {
             task(assemble_bundle(package, &extrinsics, mappings, &imports)?)
         })
@@ -64,11 +84,34 @@ impl Client {
         &self,
         package: &Package,
         refiner: &Arc<dyn Refiner>,
+        known: Option<KnownExports>,
     ) -> Result<(Mappings, Vec<ProvenSegment>), Error> {
         let mut indices_by_key = BTreeMap::<GuaranteeKey, Vec<u16>>::new();
         for import in package.contents().import_specs() {
             indices_by_key.entry(import.root.into()).or_default().push(import.index);
         }
+        let known_indices =
+            known.as_ref().and_then(|(root, _)| indices_by_key.remove(&(*root).into()));
+        let (mut mappings, mut segments_by_key) =
+            self.fetch_exports(indices_by_key, refiner).await?;
+        if let Some(((root, exports), indices)) = known.zip(known_indices) {
+            if let RootIdentifier::Indirect(hash) = root {
+                mappings.insert(hash, exports.root().into());
+            }
+            segments_by_key
+                .insert(root.into(), ProvenSegment::select(&exports, &indices).collect());
+        }
+        let imports = (package.contents().import_specs())
+            .filter_map(|import| segments_by_key.get_mut(&import.root.into())?.pop_front());
+        Ok((mappings, imports.collect()))
+    }
+
+    /// Returns the mappings of the keys that are package hashes, and the segments of each key.
+    async fn fetch_exports(
+        &self,
+        indices_by_key: BTreeMap<GuaranteeKey, Vec<u16>>,
+        refiner: &Arc<dyn Refiner>,
+    ) -> Result<(Mappings, BTreeMap<GuaranteeKey, VecDeque<ProvenSegment>>), Error> {
         if indices_by_key.is_empty() {
             return Ok(Default::default());
         }
@@ -93,11 +136,7 @@ impl Client {
             selections.push(SegmentSelection { guarantees, indices });
         }
         let fetched = self.recovery.fetch_segments(&selections, options).await?;
-        let mut segments_by_key: BTreeMap<_, _> =
-            keys.into_iter().zip(fetched.into_iter().map(Vec::into_iter)).collect();
-        let imports = (package.contents().import_specs())
-            .filter_map(|import| segments_by_key.get_mut(&import.root.into())?.next());
-        Ok((mappings, imports.collect()))
+        Ok((mappings, keys.into_iter().zip(fetched.into_iter().map(VecDeque::from)).collect()))
     }
 }
 

@@ -39,7 +39,7 @@ impl Client {
     /// Fetches the imports of `package`, and runs the program of its first item.
     pub async fn run_program(&self, package: &SignedPackage) -> Result<LocalRun, Error> {
         let refiner: Arc<dyn Refiner> = Arc::new(BuiltinRefiner);
-        self.use_bundle(package, &refiner, |bundle| run_first_item(&bundle)).await
+        self.use_bundle(package, &refiner, None, |bundle| run_first_item(&bundle)).await
     }
 }
 

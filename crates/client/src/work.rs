@@ -15,6 +15,8 @@ use jam_types::{Authorizer, ExtrinsicSpec, RefineContext, WorkItem};
 /// Blake2b is sequential within a message, so only several extrinsics fill the SIMD lanes.
 const MAX_FILE_EXTRINSIC_COUNT: usize = 16;
 const MIN_FILE_EXTRINSIC_LEN: usize = 16 << 10;
+/// Stands for the previous block of a chain. It counts against the limits as a package hash does.
+const PARENT: RootIdentifier = RootIdentifier::Indirect(WorkPackageHash([0; 32]));
 
 /// Describes a package of one work item.
 ///
@@ -111,6 +113,12 @@ impl PackageBuilder {
         self
     }
 
+    /// Appends segment `index` of the previous block's exports, for a
+    /// [`ChainSubmitter`](crate::ChainSubmitter).
+    pub fn import_parent(self, index: u16) -> Self {
+        self.import(PARENT, index)
+    }
+
     /// Requires that `package_hash` is guaranteed before this package is.
     pub fn prerequisite(mut self, package_hash: WorkPackageHash) -> Self {
         self.prerequisites.insert(package_hash);
@@ -198,6 +206,23 @@ impl Work {
     pub fn with_export_count(mut self, export_count: u16) -> Result<Self, PackageError> {
         self.template.items[0].export_count = export_count;
         self.check_limits()
+    }
+
+    /// Returns this work with `parent` as the source of each [`PackageBuilder::import_parent`].
+    pub fn with_parent(mut self, parent: impl Into<RootIdentifier>) -> Self {
+        let (imports, parent) = (self.template.items[0].import_segments.iter_mut(), parent.into());
+        imports.filter(|import| import.root == PARENT).for_each(|import| import.root = parent);
+        self
+    }
+
+    /// Returns the highest index of [`PackageBuilder::import_parent`].
+    pub(crate) fn find_max_parent_index(&self) -> Option<u16> {
+        let imports = self.template.import_specs().filter(|import| import.root == PARENT);
+        imports.map(|import| import.index).max()
+    }
+
+    pub(crate) fn export_count(&self) -> u16 {
+        self.template.items[0].export_count
     }
 
     fn check_limits(self) -> Result<Self, PackageError> {

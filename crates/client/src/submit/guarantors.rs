@@ -213,6 +213,24 @@ impl Client {
         self.probe_signers(core).await.is_some()
     }
 
+    /// As [`Self::probe_group`] for the group of `slot`, but it waits for all three, and ranks a silent
+    /// one last. A submission to that group then needs no handshake, and starts at a live lead.
+    pub(super) async fn prepare_group(&self, core: CoreIndex, slot: Slot) -> bool {
+        let probe_signer = async |guarantor: Guarantor| {
+            let key = guarantor.validator.ed25519;
+            let status = self.probe_guarantor(guarantor).await;
+            let first_anchor = status.and_then(|status| status.node.first_signable_anchor);
+            let is_signing = first_anchor.is_some_and(|anchor| anchor <= slot);
+            if !is_signing {
+                self.slow_guarantors.insert(key);
+            }
+            usize::from(is_signing)
+        };
+        let guarantors = self.fetch_guarantors(core, slot).await.unwrap_or_default();
+        join_all(guarantors.into_iter().map(probe_signer)).await.iter().sum::<usize>()
+            >= SIGNER_COUNT
+    }
+
     /// Returns the higher load of two guarantors of `core`.
     pub(super) async fn fetch_group_load(
         &self,

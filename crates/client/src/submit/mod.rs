@@ -6,8 +6,11 @@
 //!
 //! `issuer` issues the same work as further packages, when `exposure` or `fallback` allow it, and
 //! `resume` continues those in a `journal`. `watch` waits for a package that another process has sent.
+//!
+//! `chain` pipelines the blocks of a rollup. `running` tells a child that its parent is in flight.
 
 mod attempt;
+mod chain;
 mod error;
 mod exposure;
 mod failover;
@@ -15,15 +18,18 @@ mod fallback;
 mod guarantors;
 mod issuer;
 mod journal;
+mod journal_file;
 mod observer;
 mod outcome;
 mod report_check;
 mod resume;
+mod running;
 mod submission;
 mod watch;
 
 use std::{sync::Arc, time::Duration};
 
+pub use chain::{ChainError, ChainJournal, ChainOptions, ChainSubmitter, PendingBlock};
 use coreguard_protocol::{
     Refusal, ValIndex, VerifiedGuarantee,
     messages::{Progress, Stage},
@@ -33,6 +39,7 @@ pub use error::{Cause, ClockOffset, SubmitError};
 pub(crate) use guarantors::SlowGuarantors;
 pub use journal::{Journal, JournalEntry, JournalError};
 pub use report_check::{Evidence, ReportCheck, ReportMismatch};
+pub(crate) use running::RunningPackages;
 
 use crate::SignedPackage;
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use coreguard_protocol::{CoreIndex, Reason, ValIndex, VerifiedGuarantee, VerifiedReceipt};
+use coreguard_protocol::{CoreIndex, Reason, ValIndex, VerifiedGuarantee};
 use parking_lot::Mutex;
 use tokio::{
     sync::{Notify, watch},
@@ -41,12 +41,12 @@ impl<'a> Observer<'a> {
 
     /// Runs `submissions` until the caller's timeout. Meanwhile, after a `clock_refusal`, it
     /// compares the clock with the guarantors of `core`.
-    pub async fn run(
+    pub async fn run<T>(
         &self,
         client: &Client,
         core: CoreIndex,
-        submissions: impl Future<Output = Result<VerifiedReceipt, SubmitError>>,
-    ) -> Result<VerifiedReceipt, SubmitError> {
+        submissions: impl Future<Output = Result<T, SubmitError>>,
+    ) -> Result<T, SubmitError> {
         let check_clock = async {
             loop {
                 self.clock_refusal.notified().await;
@@ -63,10 +63,10 @@ impl<'a> Observer<'a> {
     }
 
     /// Runs `submissions` until the caller's timeout.
-    pub async fn apply_timeout(
+    pub async fn apply_timeout<T>(
         &self,
-        submissions: impl Future<Output = Result<VerifiedReceipt, SubmitError>>,
-    ) -> Result<VerifiedReceipt, SubmitError> {
+        submissions: impl Future<Output = Result<T, SubmitError>>,
+    ) -> Result<T, SubmitError> {
         timeout(self.options.timeout, submissions).await.unwrap_or_else(|_| {
             let State { guarantee, cause, last_events, .. } =
                 std::mem::take(&mut *self.state.lock());

@@ -2,14 +2,15 @@
 
 use std::{fmt, sync::Arc};
 
-use coreguard_protocol::{Package, VerifiedReceipt, WorkReport, hex::to_hex};
+use coreguard_coding::Exports;
+use coreguard_protocol::{Package, SegmentTreeRoot, VerifiedReceipt, WorkReport, hex::to_hex};
 use coreguard_refine::{BuiltinRefiner, Refiner, can_refine};
 use coreguard_runtime::{Pool, run_blocking};
 use futures::FutureExt;
 use tokio::time::sleep;
 
 use super::{Cause, SubmitError, observer::Observer};
-use crate::{Client, Error, SignedPackage};
+use crate::{Client, Error, SignedPackage, local_report::KnownExports};
 
 /// How a submission checks the report in its receipt.
 #[derive(Clone)]
@@ -93,7 +94,17 @@ impl Client {
         observer: &Observer<'_>,
         submission: impl Future<Output = Result<T, SubmitError>>,
     ) -> Result<T, SubmitError> {
-        let mut computation = self.compute_expected(package, observer.report_check()).boxed();
+        let computation = self.compute_expected(package, observer.report_check(), None).boxed();
+        self.check_report_against(computation, observer, submission).await
+    }
+
+    /// As [`Self::check_report_during`], with the report from `computation`.
+    pub(super) async fn check_report_against<T: Clone + Into<Option<VerifiedReceipt>>>(
+        &self,
+        mut computation: impl Future<Output = Expected> + Unpin,
+        observer: &Observer<'_>,
+        submission: impl Future<Output = Result<T, SubmitError>>,
+    ) -> Result<T, SubmitError> {
         let mut submission = Box::pin(submission);
         let (output, expected) = tokio::select! {
             biased;
@@ -110,8 +121,8 @@ impl Client {
         };
         let evidence = match expected {
             Expected::Any => None,
-            Expected::Report(report) if *report == *receipt.guarantee().report() => None,
-            Expected::Report(report) => Some(Evidence::ExpectedReport(report)),
+            Expected::Report(report, _) if *report == *receipt.guarantee().report() => None,
+            Expected::Report(report, _) => Some(Evidence::ExpectedReport(report)),
             Expected::Audited(refiner) => {
                 self.find_fault(&receipt, refiner, observer).boxed().await
             }
@@ -122,13 +133,19 @@ impl Client {
         }
     }
 
-    async fn compute_expected(&self, package: &SignedPackage, check: &ReportCheck) -> Expected {
+    pub(super) async fn compute_expected(
+        &self,
+        package: &SignedPackage,
+        check: &ReportCheck,
+        known: Option<KnownExports>,
+    ) -> Expected {
         match check.clone() {
             ReportCheck::Skip => Expected::Any,
             ReportCheck::Expect(get_report) => {
                 let package = package.clone();
                 Expected::Report(
                     run_blocking(Pool::Long, move || get_report(&package).into()).await,
+                    None,
                 )
             }
             ReportCheck::Compute(refiner) if lacks_program(&*refiner, package) => {
@@ -138,8 +155,8 @@ impl Client {
                 Expected::Any
             }
             ReportCheck::Compute(refiner) => {
-                match self.compute_report(package, refiner.clone()).await {
-                    Ok(report) => Expected::Report(report.into()),
+                match self.compute_package(package, refiner.clone(), known).await {
+                    Ok((report, exports)) => Expected::Report(report.into(), Some(exports)),
                     Err(error) => {
                         tracing::debug!(%error, "cannot compute the report before it is certified");
                         Expected::Audited(refiner)
@@ -175,12 +192,25 @@ impl Client {
 }
 
 /// The reports that a submission accepts.
-enum Expected {
+#[derive(Clone)]
+pub(super) enum Expected {
     Any,
-    Report(Box<WorkReport>),
+    /// This report, with its exports if the client has computed them.
+    Report(Box<WorkReport>, Option<Exports>),
     /// One that passes an audit with every mapping verified. The certified bundle has the imports
     /// even after they have expired.
     Audited(Arc<dyn Refiner>),
+}
+
+impl Expected {
+    pub fn get_segments_root(&self) -> Option<SegmentTreeRoot> {
+        let Self::Report(report, _) = self else { return None };
+        Some(report.package_spec.exports_root)
+    }
+
+    pub fn into_exports(self) -> Option<Exports> {
+        if let Self::Report(_, exports) = self { exports } else { None }
+    }
 }
 
 fn lacks_program(refiner: &dyn Refiner, package: &SignedPackage) -> bool {

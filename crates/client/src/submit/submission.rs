@@ -1,9 +1,14 @@
 //! One package from its first attempt to its receipt: runs the attempts that [`Failover`] asks for.
 
-use std::{collections::BTreeMap, future::ready, pin::pin, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    future::ready,
+    pin::pin,
+    time::Duration,
+};
 
 use coreguard_network::Error;
-use coreguard_protocol::{CoreIndex, Public, Refusal, Slot, ValIndex, VerifiedReceipt};
+use coreguard_protocol::{CoreIndex, Public, Reason, Refusal, Slot, ValIndex, VerifiedReceipt};
 use futures::{
     FutureExt, StreamExt,
     future::{AbortHandle, Aborted, BoxFuture, abortable},
@@ -21,6 +26,7 @@ use super::{
     failover::{Action, Failover},
     guarantors::Guarantor,
     observer::Observer,
+    running::Registration,
 };
 use crate::{Client, SignedPackage};
 
@@ -44,6 +50,9 @@ pub(super) struct Submission<'a> {
     observer: &'a Observer<'a>,
     failover: Failover,
     exposure: Exposure,
+    registration: Option<Registration<'a>>,
+    /// The guarantors whose latest attempt started while this client was submitting a parent.
+    early_attempts: BTreeSet<Public>,
     /// The guarantors of every rotation so far.
     guarantors: BTreeMap<Public, Guarantor>,
     attempts: FuturesUnordered<BoxFuture<'a, AttemptOutcome>>,
@@ -69,6 +78,8 @@ impl<'a> Submission<'a> {
                 client.parameters().slot_duration(),
             ),
             exposure: Exposure::default(),
+            registration: client.running_packages.register(package),
+            early_attempts: BTreeSet::new(),
             guarantors: BTreeMap::new(),
             attempts: FuturesUnordered::new(),
             abort_handles: BTreeMap::new(),
@@ -96,6 +107,19 @@ impl<'a> Submission<'a> {
             Ending::WindowClosed => client.resolve_after_window(package, observer).boxed(),
         };
         resolution.await.map(Some)
+    }
+
+    /// As [`Self::run`], for work that may be published twice. It returns `None` once no guarantor
+    /// would sign this anchor, and does not wait for the package to expire.
+    pub(super) async fn run_while_signable(self) -> Result<Option<VerifiedReceipt>, SubmitError> {
+        let Self { client, package, .. } = self;
+        match self.run_attempts(true).await? {
+            Ending::Certified(receipt) => Ok(Some(receipt)),
+            Ending::Abandoned | Ending::WindowClosed => Ok(None),
+            Ending::Refused(refusal) => {
+                client.resolve_refusal(package, refusal).boxed().await.map(Some)
+            }
+        }
     }
 
     async fn run_attempts(mut self, may_abandon: bool) -> Result<Ending, SubmitError> {
@@ -186,6 +210,9 @@ impl<'a> Submission<'a> {
         let (client, package, sender) = (self.client, self.package, self.update_sender.clone());
         let validator = self.guarantors[&key].validator.clone();
         let verification_lock = &self.observer.verification_lock;
+        if self.registration.as_ref().is_some_and(Registration::has_running_parent) {
+            self.early_attempts.insert(key);
+        }
         let is_repeat = !self.abort_handles.is_empty();
         let (attempt, abort_handle) = abortable(async move {
             // The receiver outlives every attempt, so sending cannot fail.
@@ -210,12 +237,20 @@ impl<'a> Submission<'a> {
                 self.client.slow_guarantors.remove(&key);
                 Some(receipt)
             }
-            (key, Err(error)) => {
+            (key, Err(mut error)) => {
                 if matches!(error, AttemptError::InvalidStatus(_)) {
                     self.client.slow_guarantors.insert(key);
                 }
                 self.report_event(key, EventKind::Failed(error.clone()));
                 self.exposure.handle_failure(key, &error);
+                // `UnknownRoot` would end the submission, although the parent may still arrive.
+                if self.early_attempts.remove(&key)
+                    && error
+                        .get_refusal()
+                        .is_some_and(|refusal| refusal.reason == Reason::UnknownRoot)
+                {
+                    error = AttemptError::Refused(Reason::ImportsUnavailable.into());
+                }
                 self.failover.handle_failure(Instant::now(), key, error);
                 None
             }

@@ -1,0 +1,292 @@
+//! Performs the actions of a [`Pipeline`], and tells it what happens to its packages and cores.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    pin::pin,
+    sync::Arc,
+};
+
+use coreguard_protocol::{CoreIndex, RootIdentifier, Slot, VerifiedReceipt, WorkPackageHash};
+use futures::{
+    FutureExt, StreamExt,
+    future::{AbortHandle, Aborted, BoxFuture, abortable},
+    stream::FuturesUnordered,
+};
+use tokio::{
+    sync::{OwnedSemaphorePermit, mpsc, oneshot},
+    time::Instant,
+};
+
+use super::{
+    ChainError, Shared,
+    cores::{Cores, Rotation},
+    journal::ChainEntry,
+    package::{Computation, Event, PackageTask, Stall},
+    pipeline::{Action, Outcome, Pipeline},
+};
+use crate::{Cause, JournalEntry, SubmitError, SubmitOptions, Work};
+
+/// A block as its builder submitted it.
+pub(super) struct Block {
+    pub work: Work,
+    pub options: SubmitOptions,
+    pub start_time: Instant,
+    /// The packages that an earlier process issued.
+    pub recorded: Vec<ChainEntry>,
+    pub confirmation: oneshot::Sender<VerifiedReceipt>,
+    pub permit: OwnedSemaphorePermit,
+}
+
+struct IssuedPackage {
+    computation: Computation,
+    abort_handle: AbortHandle,
+    result: Option<Result<VerifiedReceipt, SubmitError>>,
+}
+
+type Packages = BTreeMap<WorkPackageHash, IssuedPackage>;
+type PackageEnd = (u64, WorkPackageHash, Result<Option<VerifiedReceipt>, SubmitError>);
+
+pub(super) struct Driver {
+    shared: Arc<Shared>,
+    cores: Cores,
+    pipeline: Pipeline,
+    /// The blocks in flight, oldest first.
+    blocks: VecDeque<(Block, Packages)>,
+    /// The packages of the last confirmed block, whose computations its child may need.
+    confirmed_packages: Packages,
+    submissions: FuturesUnordered<BoxFuture<'static, Result<PackageEnd, Aborted>>>,
+    /// At most one search for another core, with the stall that started it.
+    replacements: FuturesUnordered<BoxFuture<'static, (Stall, Option<CoreIndex>)>>,
+    /// The cores that have refused a package in this rotation.
+    refused_cores: BTreeSet<CoreIndex>,
+    event_sender: mpsc::UnboundedSender<Event>,
+    event_receiver: mpsc::UnboundedReceiver<Event>,
+}
+
+impl Driver {
+    pub fn new(shared: Arc<Shared>, cores: Cores, pipeline: Pipeline) -> Self {
+        let (event_sender, event_receiver) = mpsc::unbounded_channel();
+        Self {
+            shared,
+            cores,
+            pipeline,
+            blocks: VecDeque::new(),
+            confirmed_packages: Packages::new(),
+            submissions: FuturesUnordered::new(),
+            replacements: FuturesUnordered::new(),
+            refused_cores: BTreeSet::new(),
+            event_sender,
+            event_receiver,
+        }
+    }
+
+    /// Runs until the chain fails.
+    pub async fn run(mut self, mut blocks: mpsc::UnboundedReceiver<Block>) {
+        let mut preparation = pin!(self.cores.clone().prepare_groups().fuse());
+        let mut rotation = pin!(self.cores.clone().wait_for_rotation());
+        let error = loop {
+            if let Err(error) = self.perform_actions() {
+                break error;
+            }
+            // A new block comes last, so that it gets the latest core and root.
+            tokio::select! {
+                biased;
+                Some(event) = self.event_receiver.recv() => self.handle_event(event),
+                Some(end) = self.submissions.next() => end.into_iter().for_each(|end| self.handle_end(end)),
+                Some((stall, core)) = self.replacements.next() => self.handle_replacement(stall, core),
+                started = &mut rotation => {
+                    self.handle_rotation(started);
+                    rotation.set(self.cores.clone().wait_for_rotation());
+                }
+                () = &mut preparation => {}
+                Some(block) = blocks.recv() => self.add_block(block),
+            }
+        };
+        self.stop_chain(error).await;
+    }
+
+    fn add_block(&mut self, mut block: Block) {
+        let index = self.pipeline.add_block(block.work.find_max_parent_index().is_some());
+        let recorded = std::mem::take(&mut block.recorded);
+        self.blocks.push_back((block, Packages::new()));
+        for ChainEntry { link, package, .. } in recorded {
+            self.start_package(index, package.core, package.anchor_slot, link, true);
+        }
+    }
+
+    fn perform_actions(&mut self) -> Result<(), SubmitError> {
+        while let Some(action) = self.pipeline.poll_action() {
+            match action {
+                Action::Issue { block_index, core, link } => {
+                    let slot = self.shared.client.get_current_slot();
+                    self.start_package(block_index, core, slot, link, false);
+                }
+                Action::Confirm(hash) => {
+                    let (block, mut packages) = self.blocks.pop_front().expect("it was in flight");
+                    packages.values().for_each(|package| package.abort_handle.abort());
+                    let receipt = take_result(&mut packages, hash).expect("it is certified");
+                    self.confirmed_packages = packages;
+                    drop(block.permit);
+                    let _ = block.confirmation.send(receipt);
+                }
+                Action::Fail(hash) => return Err(self.take_error(hash)),
+            }
+        }
+        Ok(())
+    }
+
+    fn start_package(
+        &mut self,
+        block_index: u64,
+        core: CoreIndex,
+        anchor_slot: Slot,
+        link: Option<RootIdentifier>,
+        is_resumed: bool,
+    ) {
+        let position = self.get_position(block_index);
+        let Block { work, options, start_time, .. } = &self.blocks[position].0;
+        let package = self.shared.sign_block(work, core, anchor_slot, link);
+        let package_hash = package.hash();
+        let entry = ChainEntry {
+            block_index,
+            link,
+            package: JournalEntry { core, anchor_slot, package_hash },
+        };
+        let (shared, events) = (self.shared.clone(), self.event_sender.clone());
+        let task = PackageTask { shared, events, package, entry, is_resumed };
+        let computation = task
+            .create_computation(options.report_check.clone(), self.list_parents(position, link));
+        let timeout = options.timeout.saturating_sub(start_time.elapsed());
+        let submission =
+            task.run(SubmitOptions { timeout, ..options.clone() }, computation.clone());
+        let (submission, abort_handle) =
+            abortable(submission.map(move |result| (block_index, package_hash, result)));
+        self.submissions.push(submission.boxed());
+        let issued = IssuedPackage { computation, abort_handle, result: None };
+        self.blocks[position].1.insert(package_hash, issued);
+        self.pipeline.add_package(block_index, package_hash, core, link);
+    }
+
+    /// Returns the computations of the packages before `position` that `link` may name.
+    fn list_parents(&self, position: usize, link: Option<RootIdentifier>) -> Vec<Computation> {
+        let parents =
+            position.checked_sub(1).map_or(&self.confirmed_packages, |index| &self.blocks[index].1);
+        let may_be_named = |hash| match link {
+            Some(RootIdentifier::Indirect(parent_hash)) => hash == parent_hash,
+            link => link.is_some(),
+        };
+        let parents = parents.iter().filter(|(hash, _)| may_be_named(**hash));
+        let mut computations =
+            Vec::from_iter(parents.map(|(_, parent)| parent.computation.clone()));
+        computations.sort_by_key(|computation| computation.peek().is_none());
+        computations
+    }
+
+    fn handle_end(&mut self, (block_index, hash, result): PackageEnd) {
+        let outcome = match &result {
+            Ok(Some(receipt)) => Outcome::Certified(receipt.guarantee().segments_root()),
+            Ok(None) => Outcome::Unsignable,
+            Err(SubmitError::Unknown { .. }) => Outcome::Refused,
+            Err(_) => Outcome::Failed,
+        };
+        let position = self.get_position(block_index);
+        if let Some(package) =
+            self.blocks.get_mut(position).and_then(|block| block.1.get_mut(&hash))
+        {
+            package.result = result.transpose();
+            self.pipeline.handle_outcome(block_index, hash, outcome);
+        }
+    }
+
+    fn handle_event(&mut self, event: Event) {
+        match event {
+            Event::Computed(hash, root) => self.pipeline.handle_computed(hash, root),
+            Event::Guaranteed(hash, root) => self.pipeline.handle_guarantee(hash, root),
+            Event::Stalled(stall) => self.handle_stall(stall),
+        }
+    }
+
+    fn handle_stall(&mut self, stall: Stall) {
+        // Other packages may be refused for lack of their parents, which another core would lack too.
+        if self.get_position(stall.block_index) >= self.blocks.len()
+            || stall.is_refused && self.pipeline.find_oldest_package() != Some(stall.hash)
+        {
+            return;
+        }
+        self.refused_cores.extend(stall.is_refused.then_some(stall.core));
+        if stall.core != self.pipeline.core() {
+            self.pipeline.handle_stall(stall.core, Some(stall.hash));
+        } else if self.replacements.is_empty() {
+            let search =
+                self.cores.clone().select_replacement(stall.core, self.refused_cores.clone());
+            self.replacements.push(search.map(move |core| (stall, core)).boxed());
+        }
+    }
+
+    fn handle_replacement(&mut self, stall: Stall, core: Option<CoreIndex>) {
+        if let Some(core) = core {
+            tracing::info!(from = stall.core, to = core, "a chain moves to another core");
+            self.pipeline.set_core(core);
+            self.pipeline.handle_stall(stall.core, Some(stall.hash));
+        }
+    }
+
+    fn handle_rotation(&mut self, Rotation { core, blocked_cores }: Rotation) {
+        self.refused_cores.clear();
+        let Some(core) = core else { return };
+        self.replacements.clear();
+        self.pipeline.set_core(core);
+        // The previous group may have refused the last packages, and this one cannot sign them.
+        blocked_cores.into_iter().for_each(|core| self.pipeline.handle_stall(core, None));
+    }
+
+    /// Returns the error of the oldest block, whose package `hash` has failed.
+    fn take_error(&mut self, hash: WorkPackageHash) -> SubmitError {
+        let (block, packages) = &mut self.blocks[0];
+        let is_rejected =
+            |package: &IssuedPackage| matches!(package.result, Some(Err(SubmitError::Rejected(_))));
+        let are_all_rejected = packages.values().all(is_rejected);
+        match take_result(packages, hash).expect_err("it has failed") {
+            // Another package of the block may be certified.
+            SubmitError::Rejected(refusal) if !are_all_rejected => {
+                SubmitError::Unknown { cause: Cause::Refused(refusal), guarantee: None }
+            }
+            SubmitError::Timeout { cause, guarantee, last_events, .. } => SubmitError::Timeout {
+                timeout: block.options.timeout,
+                cause,
+                guarantee,
+                last_events,
+            },
+            error => error,
+        }
+    }
+
+    /// Publishes `error`. The pending blocks see it when the driver is dropped.
+    async fn stop_chain(&mut self, error: SubmitError) {
+        let (Shared { journal, capacity, failure, .. }, index) =
+            (&*self.shared, self.pipeline.oldest_index());
+        self.submissions.clear();
+        if let Some(journal) = journal.as_ref().filter(|_| error.is_final())
+            && let Err(error) = journal.truncate(index).await
+        {
+            tracing::warn!(%error, "cannot remove a rejected block from the journal");
+        }
+        failure.get_or_init(|| ChainError::from_block(index, error));
+        capacity.close();
+    }
+
+    /// The position of a confirmed block is beyond those in flight.
+    fn get_position(&self, block_index: u64) -> usize {
+        block_index.wrapping_sub(self.pipeline.oldest_index()) as usize
+    }
+}
+
+fn take_result(
+    packages: &mut Packages,
+    hash: WorkPackageHash,
+) -> Result<VerifiedReceipt, SubmitError> {
+    packages
+        .get_mut(&hash)
+        .and_then(|package| package.result.take())
+        .expect("the package has ended")
+}

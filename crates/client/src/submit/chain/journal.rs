@@ -1,0 +1,183 @@
+//! The file that lets a chain resume after a crash.
+
+use std::{
+    collections::BTreeMap,
+    io,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use coreguard_protocol::{
+    RootIdentifier,
+    hex::{parse_hex, to_hex},
+};
+use coreguard_runtime::{Pool, run_blocking};
+use parking_lot::Mutex;
+
+use super::ChainSubmitter;
+use crate::submit::{
+    JournalEntry, JournalError,
+    journal_file::{JournalFile, Line},
+};
+
+/// The file has the entries of between this many of the last blocks and twice as many.
+const RETAINED_BLOCK_COUNT: u64 = 1_024 + ChainSubmitter::MAX_IN_FLIGHT as u64;
+
+/// The packages that a [`ChainSubmitter`] has issued, each durable before it is sent.
+///
+/// It has the blocks in flight and at least 1,024 confirmed ones, but not their data. The file is
+/// locked while a clone exists, or until the submitter is [closed](ChainSubmitter::close).
+#[derive(Clone, Debug)]
+pub struct ChainJournal {
+    path: PathBuf,
+    /// The entries from before the file was opened. Reading them must not wait for an fsync.
+    recorded: Arc<BTreeMap<u64, Vec<ChainEntry>>>,
+    /// `None` once it is closed.
+    file: Arc<Mutex<Option<JournalFile<ChainEntry>>>>,
+}
+
+/// One package of one block. Signing the block again with these values gives its bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct ChainEntry {
+    pub block_index: u64,
+    /// How the package names its parent, if it imports from it.
+    pub link: Option<RootIdentifier>,
+    pub package: JournalEntry,
+}
+
+impl Line for ChainEntry {
+    const HEADER: &str = "coreguard-chain-journal 1\n";
+    const MAX_LEN: usize = "18446744073709551615 package:0x ".len() + 64 + JournalEntry::MAX_LEN;
+    const MAX_FILE_LEN: usize = 64 << 20;
+
+    fn parse_line(line: &str) -> Option<Self> {
+        let mut fields = line.splitn(3, ' ');
+        let (block_index, link) = (fields.next()?.parse().ok()?, fields.next()?);
+        let link = match link.split_once(':') {
+            Some(("root", root)) => Some(RootIdentifier::Direct(parse_hex(root).ok()?)),
+            Some(("package", hash)) => Some(RootIdentifier::Indirect(parse_hex(hash).ok()?)),
+            None if link == "none" => None,
+            _ => return None,
+        };
+        Some(Self { block_index, link, package: JournalEntry::parse_line(fields.next()?)? })
+    }
+
+    fn format_line(&self) -> String {
+        let link = match self.link {
+            Some(RootIdentifier::Direct(root)) => format!("root:{}", to_hex(&root)),
+            Some(RootIdentifier::Indirect(hash)) => format!("package:{}", to_hex(&hash)),
+            None => "none".into(),
+        };
+        format!("{} {link} {}", self.block_index, self.package.format_line())
+    }
+}
+
+impl ChainJournal {
+    /// Opens the journal at `path`, or creates an empty one. It blocks.
+    pub fn open(path: impl Into<PathBuf>) -> Result<Self, JournalError> {
+        let path = path.into();
+        let file = JournalFile::<ChainEntry>::open(path.clone())?;
+        let mut recorded = BTreeMap::<_, Vec<_>>::new();
+        for &entry in file.entries() {
+            recorded.entry(entry.block_index).or_default().push(entry);
+        }
+        Ok(Self { path, recorded: Arc::new(recorded), file: Arc::new(Mutex::new(Some(file))) })
+    }
+
+    /// Returns the file's path.
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    /// Returns the packages that an earlier process issued for a block, oldest first.
+    pub(super) fn list_entries(&self, block_index: u64) -> Vec<ChainEntry> {
+        self.recorded.get(&block_index).cloned().unwrap_or_default()
+    }
+
+    /// Returns once `entry` is durable.
+    pub(super) async fn append(&self, entry: ChainEntry) -> Result<(), JournalError> {
+        self.update_file(move |file| {
+            let get_age = |old: &ChainEntry| entry.block_index.saturating_sub(old.block_index);
+            if file.entries().first().is_some_and(|old| get_age(old) >= 2 * RETAINED_BLOCK_COUNT) {
+                file.retain(|old| get_age(old) < RETAINED_BLOCK_COUNT)?;
+            }
+            if file.entries().contains(&entry) { Ok(()) } else { file.append(entry) }
+        })
+        .await
+    }
+
+    /// Forgets the blocks from `block_index` on, so that others may take their indices.
+    pub(super) async fn truncate(&self, block_index: u64) -> Result<(), JournalError> {
+        self.update_file(move |file| file.retain(|entry| entry.block_index < block_index)).await
+    }
+
+    /// Unlocks the file, after any write that is in progress.
+    pub(super) async fn close(&self) {
+        let file = self.file.clone();
+        run_blocking(Pool::Short, move || drop(file.lock().take())).await;
+    }
+
+    async fn update_file(
+        &self,
+        update: impl FnOnce(&mut JournalFile<ChainEntry>) -> Result<(), JournalError> + Send + 'static,
+    ) -> Result<(), JournalError> {
+        let Self { path, file, .. } = self.clone();
+        run_blocking(Pool::Short, move || match &mut *file.lock() {
+            Some(file) => update(file),
+            None => Err(JournalError::Io { path, source: io::Error::other("it is closed") }),
+        })
+        .await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Journal;
+
+    fn build_entry(block_index: u64) -> ChainEntry {
+        let links = [
+            None,
+            Some(RootIdentifier::Direct([1; 32].into())),
+            Some(RootIdentifier::Indirect([2; 32].into())),
+        ];
+        let package = JournalEntry { core: 3, anchor_slot: 4, package_hash: [5; 32].into() };
+        ChainEntry { block_index, link: links[block_index as usize % 3], package }
+    }
+
+    async fn reopen_journal(journal: ChainJournal) -> ChainJournal {
+        assert!(matches!(ChainJournal::open(journal.path()), Err(JournalError::Locked(_))));
+        journal.close().await;
+        ChainJournal::open(journal.path()).unwrap()
+    }
+
+    #[tokio::test]
+    async fn compaction_and_truncation_keep_the_other_entries_and_the_lock() {
+        let directory = tempfile::tempdir().unwrap();
+        let journal = ChainJournal::open(directory.path().join("journal")).unwrap();
+        let kept_indices = [1, 2, 3].map(|offset| RETAINED_BLOCK_COUNT + offset);
+        let last_index = 2 * RETAINED_BLOCK_COUNT;
+        for index in
+            [0, RETAINED_BLOCK_COUNT].into_iter().chain(kept_indices).chain([last_index; 2])
+        {
+            journal.append(build_entry(index)).await.unwrap();
+        }
+        let journal = reopen_journal(journal).await;
+        let expected = kept_indices.into_iter().chain([last_index]).map(build_entry);
+        assert!(journal.recorded.values().flatten().copied().eq(expected));
+        journal.truncate(kept_indices[1]).await.unwrap();
+        assert!(reopen_journal(journal).await.recorded.keys().eq(&kept_indices[..1]));
+    }
+
+    #[tokio::test]
+    async fn each_kind_of_journal_refuses_the_file_of_the_other() {
+        let directory = tempfile::tempdir().unwrap();
+        let [chain_path, work_path] = ["chain", "work"].map(|name| directory.path().join(name));
+        let journal = ChainJournal::open(&chain_path).unwrap();
+        journal.append(build_entry(0)).await.unwrap();
+        journal.close().await;
+        Journal::open(&work_path).unwrap().append(build_entry(0).package).unwrap();
+        assert!(matches!(Journal::open(chain_path), Err(JournalError::Invalid(_))));
+        assert!(matches!(ChainJournal::open(work_path), Err(JournalError::Invalid(_))));
+    }
+}

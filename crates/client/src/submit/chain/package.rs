@@ -1,0 +1,211 @@
+//! Takes one package of a chain to its receipt. This is the chain's only use of the transport.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use coreguard_coding::Exports;
+use coreguard_protocol::{
+    CoreIndex, Reason, RootIdentifier, SegmentTreeRoot, VerifiedReceipt, WorkPackageHash,
+};
+use futures::{
+    FutureExt,
+    future::{self, BoxFuture},
+};
+use tokio::{
+    sync::mpsc,
+    time::{Instant, sleep},
+};
+
+use super::{Shared, journal::ChainEntry};
+use crate::{
+    Cause, EventKind, ReportCheck, SignedPackage, SubmitError, SubmitEvent, SubmitOptions,
+    submit::{
+        failover::Phase, guarantors::PROBE_INTERVAL, observer::Observer, report_check::Expected,
+        submission::Submission,
+    },
+};
+
+/// The group of a guaranteed package is probed only at this age, since a receipt usually follows.
+const GUARANTEED_PROBE_DELAY: Duration = Duration::from_secs(1);
+
+/// The builder's own computation of a package, which its children use too.
+pub(super) type Computation = future::Shared<BoxFuture<'static, Expected>>;
+
+/// What a running package reports.
+pub(super) enum Event {
+    Computed(WorkPackageHash, SegmentTreeRoot),
+    Guaranteed(WorkPackageHash, SegmentTreeRoot),
+    Stalled(Stall),
+}
+
+/// A package whose group is down, or refuses it. It repeats while that lasts.
+#[derive(Clone, Copy)]
+pub(super) struct Stall {
+    pub block_index: u64,
+    pub hash: WorkPackageHash,
+    pub core: CoreIndex,
+    pub is_refused: bool,
+}
+
+/// One package of a block.
+pub(super) struct PackageTask {
+    pub shared: Arc<Shared>,
+    pub events: mpsc::UnboundedSender<Event>,
+    pub package: SignedPackage,
+    pub entry: ChainEntry,
+    /// Whether an earlier process has recorded the package.
+    pub is_resumed: bool,
+}
+
+impl PackageTask {
+    /// Returns the computation of the report. It takes the parent's segments from the first of `parents`
+    /// that exports them, so it waits for no validator.
+    pub fn create_computation(&self, check: ReportCheck, parents: Vec<Computation>) -> Computation {
+        let (client, events) = (self.shared.client.clone(), self.events.clone());
+        let (package, entry) = (self.package.clone(), self.entry);
+        let compute = async move {
+            let known = match (entry.link, &check) {
+                (Some(link), ReportCheck::Compute(_)) => {
+                    find_exports(link, parents).await.map(|exports| (link, exports))
+                }
+                _ => None,
+            };
+            let expected = client.compute_expected(&package, &check, known).await;
+            if let Some(root) = expected.get_segments_root() {
+                let _ = events.send(Event::Computed(entry.package.package_hash, root));
+            }
+            expected
+        };
+        compute.boxed().shared()
+    }
+
+    /// Returns the receipt, or `None` if the block needs a package with a later anchor.
+    pub async fn run(
+        self,
+        options: SubmitOptions,
+        computation: Computation,
+    ) -> Result<Option<VerifiedReceipt>, SubmitError> {
+        let (client, package) = (&self.shared.client, &self.package);
+        if let Some(journal) = self.shared.journal.as_ref().filter(|_| !self.is_resumed) {
+            journal.append(self.entry).await?;
+        }
+        let has_restarted_guarantor = Arc::new(AtomicBool::new(false));
+        let options = self.intercept_events(options, has_restarted_guarantor.clone());
+        let observer = &Observer::new(&options);
+        let submission = async {
+            let receipt = tokio::select! {
+                biased;
+                result = self.submit_package(observer) => result?,
+                () = self.watch_group(observer, &has_restarted_guarantor) => None,
+            };
+            if receipt.is_none() {
+                // The local clock may be the cause. An equal anchor would give the same package.
+                if let Some(offset) = client.measure_clock_offset(package.core).await {
+                    observer.record_cause(Cause::Clock(offset));
+                }
+                client.wait_for_slot(package.anchor_slot.saturating_add(1)).await;
+            }
+            Ok(receipt)
+        };
+        let checked = client.check_report_against(computation, observer, submission);
+        observer.run(client, package.core, checked).await
+    }
+
+    /// Passes each guarantee to the chain, and sets `has_restarted_guarantor` after `AnchoredBeforeStart`.
+    fn intercept_events(
+        &self,
+        options: SubmitOptions,
+        has_restarted_guarantor: Arc<AtomicBool>,
+    ) -> SubmitOptions {
+        let (events, callback) = (self.events.clone(), options.on_event.clone());
+        let on_event = move |event: SubmitEvent<'_>| {
+            match &event.kind {
+                EventKind::Guaranteed(guarantee) => {
+                    let (hash, root) = (guarantee.package_hash(), guarantee.segments_root());
+                    let _ = events.send(Event::Guaranteed(hash, root));
+                }
+                EventKind::Failed(error) => {
+                    let reason = error.get_refusal().map(|refusal| refusal.reason);
+                    has_restarted_guarantor
+                        .fetch_or(reason == Some(Reason::AnchoredBeforeStart), Relaxed);
+                }
+                _ => {}
+            }
+            if let Some(callback) = &callback {
+                callback(event);
+            }
+        };
+        SubmitOptions { on_event: Some(Arc::new(on_event)), ..options }
+    }
+
+    /// A resumed package is also looked up, since its guarantors may no longer take it.
+    async fn submit_package(
+        &self,
+        observer: &Observer<'_>,
+    ) -> Result<Option<VerifiedReceipt>, SubmitError> {
+        let (client, package) = (&self.shared.client, &self.package);
+        let submission = Submission::new(client, package, observer).run_while_signable();
+        if !self.is_resumed {
+            return submission.await;
+        }
+        let find_receipt =
+            async { client.collect_receipt(&client.look_up_package(package).await?).await.ok() };
+        let find_receipt = find_receipt.boxed().shared();
+        tokio::select! {
+            biased;
+            Some(receipt) = find_receipt.clone() => Ok(Some(receipt)),
+            result = submission => match result {
+                Ok(None) => Ok(find_receipt.await),
+                result => result,
+            },
+        }
+    }
+
+    /// Reports stalls. It returns if a restarted guarantor refuses this anchor, and would sign a new one.
+    async fn watch_group(&self, observer: &Observer<'_>, has_restarted_guarantor: &AtomicBool) {
+        let (client, core, start_time) = (&self.shared.client, self.package.core, Instant::now());
+        loop {
+            sleep(PROBE_INTERVAL).await;
+            let is_guaranteed = observer.get_guarantee().is_some();
+            let is_refused = match observer.get_phase(core) {
+                // A probe could time out behind the upload.
+                Some(Phase::Uploading) => continue,
+                _ if is_guaranteed && start_time.elapsed() < GUARANTEED_PROBE_DELAY => continue,
+                phase => phase == Some(Phase::Refused) && !is_guaranteed,
+            };
+            let can_sign = client.probe_group(core).await;
+            if is_refused
+                && can_sign
+                && has_restarted_guarantor.load(Relaxed)
+                && client.get_current_slot() > self.package.anchor_slot
+            {
+                return;
+            }
+            if is_refused || !can_sign {
+                let ChainEntry { block_index, package, .. } = self.entry;
+                let stall =
+                    Stall { block_index, hash: package.package_hash, core, is_refused: can_sign };
+                let _ = self.events.send(Event::Stalled(stall));
+            }
+        }
+    }
+}
+
+/// Returns the exports that `link` names. If it is a package hash, `parents` has only that package.
+async fn find_exports(link: RootIdentifier, parents: Vec<Computation>) -> Option<Exports> {
+    for parent in parents {
+        let is_named = |exports: &Exports| match link {
+            RootIdentifier::Direct(root) => root.0 == exports.root(),
+            RootIdentifier::Indirect(_) => true,
+        };
+        if let Some(exports) = parent.await.into_exports().filter(is_named) {
+            return Some(exports);
+        }
+    }
+    None
+}
