@@ -67,7 +67,10 @@ pub fn check_host(
         let guarantees = &guarantees_by_payload[&hash_raw(&record.content.get_payload())];
         let reads =
             clients.reads.iter().filter(|read| read.outcome.package_id == record.outcome.id);
-        check_package(layout, record, guarantees, &reads.collect::<Vec<_>>())
+        let parent = record.content.parent.as_ref();
+        let parents =
+            parent.map_or(&[][..], |parent| &guarantees_by_payload[&hash_raw(&parent.payload)]);
+        check_package(layout, record, guarantees, parents, &reads.collect::<Vec<_>>())
     });
     tallies = tallies + package_tallies.reduce(LocalTallies::default, |total, other| total + other);
 

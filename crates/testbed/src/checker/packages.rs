@@ -22,11 +22,13 @@ use crate::{
 };
 
 /// Checks one package against every guarantee of it that was seen anywhere on this host, and
-/// against the reads of it. Its memory is that of one bundle and its shards.
+/// against the reads of it. `parents` are the guarantees of its predecessor in a chain. Its memory is
+/// that of one bundle and its shards.
 pub fn check_package(
     layout: &Layout,
     record: &PackageRecord,
     guarantees: &[VerifiedGuarantee],
+    parents: &[VerifiedGuarantee],
     reads: &[&ReadRecord],
 ) -> LocalTallies {
     let (mut tallies, outcome) = (LocalTallies::default(), &record.outcome);
@@ -54,15 +56,18 @@ pub fn check_package(
     let reports: BTreeMap<_, _> =
         guarantees.iter().map(|guarantee| (guarantee.report_hash(), guarantee)).collect();
     for (report_hash, guarantee) in reports {
-        let result = recompute_report(layout, record, guarantee).map(|(bundle, exports)| {
-            for read in reads.iter().filter(|read| read.report_hash == report_hash) {
-                let Some(digests) = read.digests else { continue };
-                let is_exact = digests == ReadDigests::derive(read.selection, &bundle, &exports);
-                let message = || format!("a read of package {} returned wrong bytes", outcome.id);
-                let result = is_exact.then_some(()).ok_or_else(message);
-                tallies.shards.record(read.outcome.due_slot, result);
-            }
-        });
+        let result =
+            recompute_report(layout, record, guarantee, parents).map(|(bundle, exports)| {
+                for read in reads.iter().filter(|read| read.report_hash == report_hash) {
+                    let Some(digests) = read.digests else { continue };
+                    let is_exact =
+                        digests == ReadDigests::derive(read.selection, &bundle, &exports);
+                    let message =
+                        || format!("a read of package {} returned wrong bytes", outcome.id);
+                    let result = is_exact.then_some(()).ok_or_else(message);
+                    tallies.shards.record(read.outcome.due_slot, result);
+                }
+            });
         tallies.reports.record(outcome.due_slot, result.map_err(describe));
     }
     tallies
@@ -116,13 +121,16 @@ fn recompute_report(
     layout: &Layout,
     record: &PackageRecord,
     guarantee: &VerifiedGuarantee,
+    parents: &[VerifiedGuarantee],
 ) -> anyhow::Result<(Bytes, Exports)> {
+    let content = (record.content.resolve_parent(guarantee, parents))
+        .context("it is guaranteed, but its parent is not")?;
     let key = Seed::from(layout.rollups[record.outcome.rollup].key_seed).derive_signing_key();
-    let work = record.content.build_work();
+    let work = content.build_work();
     let signed = work.sign(layout.network(), guarantee.core(), guarantee.anchor_slot(), &key);
     let mut encoded = signed.encoded.to_vec();
     signed.extrinsics.iter().for_each(|extrinsic| encoded.extend_from_slice(extrinsic));
-    let mappings = append_imports(&record.content, &mut encoded)?;
+    let mappings = append_imports(&content, &mut encoded)?;
     let bundle =
         VerifiedBundle::verify(Package::decode(&signed.encoded)?, mappings, encoded.into())
             .context("its imports do not verify against the guaranteed roots")?;

@@ -10,13 +10,13 @@ use rand::{Rng, seq::IteratorRandom};
 
 use super::{
     Context, GIVE_UP_SLOTS,
-    content::{Alteration, Content, clip_input_len},
+    content::{Alteration, Content, ParentImport, clip_input_len},
     imports::ImportRequest,
     plan::PlannedPackage,
     trace::{PackageRecord, Trace},
 };
 use crate::{
-    scenario::{Defect, Load},
+    scenario::Defect,
     timebase::{get_time_until, get_timestamp},
 };
 
@@ -32,7 +32,7 @@ pub(super) struct Builder {
 }
 
 /// What is sent at the due time.
-enum Submission {
+pub(super) enum Submission {
     Valid(Box<Work>),
     Invalid(SignedPackage),
 }
@@ -55,25 +55,8 @@ impl Builder {
 
     /// Builds `planned`, sends it when it is due, and waits until it has a receipt or is given up.
     pub async fn offer_package(self: Arc<Self>, planned: PlannedPackage) -> Arc<Trace> {
-        let timebase = self.context.layout.timebase;
-        let due_time = timebase.get_time(planned.due_slot);
-        let input_len = clip_input_len(planned.program, planned.input_len, 0);
-        let preparation_time = PREPARATION_TIME + PREPARATION_TIME_PER_BYTE * input_len as u32;
-        tokio::time::sleep(get_time_until(due_time).saturating_sub(preparation_time)).await;
-        let (builder, to_prepare) = (self.clone(), planned.clone());
-        let (record, submission) =
-            run_blocking(Pool::Long, move || builder.prepare_package(&to_prepare)).await;
-        let is_late = get_timestamp() > due_time;
-        self.context.add_to_counter("builders.prepared_late", is_late.into());
-        let trace = Arc::new(Trace::new(self.context.clone(), record));
-        self.context.sleep_until(planned.due_slot).await;
-
-        let options = SubmitOptions {
-            timeout: get_time_until(timebase.get_time(planned.due_slot + GIVE_UP_SLOTS)),
-            on_event: Some(trace.create_event_handler()),
-            report_check: select_report_check(self.context.get_load(&planned)),
-        };
-        self.context.spawn_background(self.clone().resend_package(planned.clone(), trace.clone()));
+        let (trace, submission) = self.prepare_until_due(&planned, None).await;
+        let options = self.get_measured_options(&planned, &trace);
         let result = match submission {
             Submission::Valid(work) => {
                 let rollup = &self.context.layout.rollups[self.rollup];
@@ -89,7 +72,53 @@ impl Builder {
         trace
     }
 
-    fn prepare_package(&self, planned: &PlannedPackage) -> (PackageRecord, Submission) {
+    /// Builds `planned`, and returns when it is due. `parent` precedes it in a chain.
+    pub async fn prepare_until_due(
+        self: &Arc<Self>,
+        planned: &PlannedPackage,
+        parent: Option<PlannedPackage>,
+    ) -> (Arc<Trace>, Submission) {
+        let due_time = self.context.layout.timebase.get_time(planned.due_slot);
+        let input_len = clip_input_len(planned.program, planned.input_len, 0);
+        let preparation_time = PREPARATION_TIME + PREPARATION_TIME_PER_BYTE * input_len as u32;
+        tokio::time::sleep(get_time_until(due_time).saturating_sub(preparation_time)).await;
+        let (builder, to_prepare) = (self.clone(), planned.clone());
+        let (record, submission) =
+            run_blocking(Pool::Long, move || builder.prepare_package(&to_prepare, parent)).await;
+        let is_late = get_timestamp() > due_time;
+        self.context.add_to_counter("builders.prepared_late", is_late.into());
+        let trace = Arc::new(Trace::new(self.context.clone(), record));
+        self.context.sleep_until(planned.due_slot).await;
+        self.context.spawn_background(self.clone().resend_package(planned.clone(), trace.clone()));
+        (trace, submission)
+    }
+
+    /// Returns the options of the submission whose latency counts.
+    pub fn get_measured_options(
+        &self,
+        planned: &PlannedPackage,
+        trace: &Arc<Trace>,
+    ) -> SubmitOptions {
+        SubmitOptions {
+            timeout: self.get_remaining_time(planned),
+            on_event: Some(trace.create_event_handler()),
+            report_check: match self.context.get_load(planned).has_report_check {
+                true => ReportCheck::default(),
+                false => ReportCheck::Skip,
+            },
+        }
+    }
+
+    /// Returns the time until `planned` is given up.
+    pub fn get_remaining_time(&self, planned: &PlannedPackage) -> Duration {
+        get_time_until(self.context.layout.timebase.get_time(planned.due_slot + GIVE_UP_SLOTS))
+    }
+
+    fn prepare_package(
+        &self,
+        planned: &PlannedPackage,
+        parent: Option<PlannedPackage>,
+    ) -> (PackageRecord, Submission) {
         let context = &*self.context;
         let mut rng = context.scenario.derive_rng(("content", planned.id));
         let slot = context.get_network_slot(planned.due_slot);
@@ -97,23 +126,26 @@ impl Builder {
             planned.defect.and_then(|defect| self.choose_alteration(defect, slot, &mut rng));
         let added_count = usize::from(matches!(alteration, Some(Alteration::AddImport(_))));
 
-        let load = context.get_load(planned);
-        let give_up_slot = slot + GIVE_UP_SLOTS as Slot + 1;
-        let request = ImportRequest {
-            load,
-            rollups: &context.select_exporters(planned),
-            segment_count: planned
-                .import_count
-                .min(jam_types::max_imports() as usize - added_count),
-            source_count: planned.source_count,
-            preferred_anchor: slot.saturating_sub(planned.import_age as Slot),
-            oldest_anchor: self.client.parameters().get_oldest_retained_anchor(give_up_slot),
-        };
-        let mut content = Content {
-            seed: rng.random(),
-            imports: context.catalog.lock().pick_imports(&request, &mut rng),
-            ..Content::new(planned, &context.calibration)
-        };
+        let mut content =
+            Content { seed: rng.random(), ..Content::new(planned, &context.calibration) };
+        if !context.is_chained(planned) {
+            let give_up_slot = slot + GIVE_UP_SLOTS as Slot + 1;
+            let request = ImportRequest {
+                load: context.get_load(planned),
+                rollups: &context.select_exporters(planned),
+                segment_count: planned
+                    .import_count
+                    .min(jam_types::max_imports() as usize - added_count),
+                source_count: planned.source_count,
+                preferred_anchor: slot.saturating_sub(planned.import_age as Slot),
+                oldest_anchor: self.client.parameters().get_oldest_retained_anchor(give_up_slot),
+            };
+            content.imports = context.catalog.lock().pick_imports(&request, &mut rng);
+        }
+        content.parent = parent.map(|parent| ParentImport {
+            payload: Content::new(&parent, &context.calibration).get_payload(),
+            segment_count: planned.import_count.min(parent.export_count) as u16,
+        });
         content.input_len = clip_input_len(
             planned.program,
             planned.input_len,
@@ -166,8 +198,4 @@ impl Builder {
         (0..self.client.parameters().core_count())
             .find(|&core| self.context.layout.get_guarantors(core, slot).contains(&validator))
     }
-}
-
-fn select_report_check(load: &Load) -> ReportCheck {
-    if load.has_report_check { ReportCheck::default() } else { ReportCheck::Skip }
 }

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use coreguard_client::{SignedPackage, Work};
+use coreguard_client::{PackageBuilder, SignedPackage, Work};
 use coreguard_protocol::{
-    ImportSpec, SigningKey, WorkPackage,
+    ImportSpec, SigningKey, VerifiedGuarantee, WorkPackage,
     codec::{self, Decode, Encode},
 };
 use coreguard_refine::BuilderAuthorizer;
@@ -41,7 +41,18 @@ pub struct Content {
     /// The length of payload and extrinsics, from `clip_input_len`.
     pub input_len: usize,
     pub imports: Vec<Import>,
+    /// Present, in place of `imports`, in all but the first package of a chain.
+    pub parent: Option<ParentImport>,
     pub export_count: usize,
+}
+
+/// The first segments of a package's predecessor. The submitter decides how it names that.
+#[derive(Clone, Debug)]
+pub struct ParentImport {
+    /// Identifies the predecessor.
+    pub payload: Vec<u8>,
+    /// The number of imported segments.
+    pub segment_count: u16,
 }
 
 /// Returns the length nearest to `input_len` that fits a package with `import_count` imports and
@@ -64,6 +75,7 @@ impl Content {
             refine_us: (planned.refine_ms * 1e3).ceil() as u32,
             input_len: 0,
             imports: Vec::new(),
+            parent: None,
             export_count: planned.export_count,
         }
     }
@@ -81,7 +93,33 @@ impl Content {
 
     /// Returns the number of imported segments.
     pub fn count_imports(&self) -> usize {
-        self.imports.iter().map(|import| import.indices.len()).sum()
+        let lens = self.imports.iter().map(|import| import.indices.len());
+        lens.sum::<usize>() + usize::from(self.count_parent_imports())
+    }
+
+    fn count_parent_imports(&self) -> u16 {
+        self.parent.as_ref().map_or(0, |parent| parent.segment_count)
+    }
+
+    /// Returns the content of the package of `guarantee`, in which an import of one of `parents`
+    /// replaces `parent`. It is `None` if `parents` lacks the one that is imported.
+    pub fn resolve_parent(
+        &self,
+        guarantee: &VerifiedGuarantee,
+        parents: &[VerifiedGuarantee],
+    ) -> Option<Self> {
+        let indices = Vec::from_iter(0..self.count_parent_imports());
+        if indices.is_empty() {
+            return Some(self.clone());
+        }
+        let (source, root) = match guarantee.report().sr_lookup.keys().next() {
+            Some(&hash) => {
+                (parents.iter().find(|parent| parent.package_hash() == hash)?, hash.into())
+            }
+            None => (parents.first()?, parents.first()?.segments_root().into()),
+        };
+        let imports = vec![Import { source: source.clone(), root, indices }];
+        Some(Self { imports, parent: None, ..self.clone() })
     }
 
     /// Generates and hashes the extrinsics, which takes about 2 ms per MB.
@@ -99,6 +137,7 @@ impl Content {
                 builder = builder.import(import.root, index);
             }
         }
+        builder = (0..self.count_parent_imports()).fold(builder, PackageBuilder::import_parent);
         builder.build().expect("sizes and counts are clipped to the limits")
     }
 }

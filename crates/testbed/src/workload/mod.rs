@@ -2,9 +2,10 @@
 //!
 //! `plan` draws every arrival from the seed. A `builder` chooses `imports`, derives the package's
 //! `content`, submits it, keeps a `trace` and may `resend` it. A `reader` rebuilds available
-//! packages. `remote` learns of packages whose builders run on other hosts.
+//! packages, and `chain` pipelines those with `import_parent`. `remote` learns of packages whose builders run on other hosts.
 
 mod builder;
+mod chain;
 mod content;
 mod imports;
 mod plan;
@@ -131,17 +132,23 @@ impl Workload {
         let context = Arc::new(Context { stand_ins, ..context });
         let _end_on_drop = context.ended.clone().drop_guard();
 
-        let mut submissions = JoinSet::new();
+        let (mut submissions, mut chains) = (JoinSet::new(), JoinSet::new());
         for packages in packages.chunk_by(|left, right| left.rollup == right.rollup) {
             let rollup = packages[0].rollup;
             if layout.is_local_rollup(rollup) {
                 let client = context.create_client(cluster.bind_builder_socket(rollup)?, rollup)?;
                 let key = Seed::from(layout.rollups[rollup].key_seed).derive_signing_key();
                 let builder = Arc::new(Builder { context: context.clone(), rollup, client, key });
-                context.spawn_background(builder.clone().warm_up_connections());
+                let (chained, others): (Vec<_>, Vec<_>) =
+                    packages.iter().cloned().partition(|package| context.is_chained(package));
+                // A chain submitter opens its own connections.
+                if !others.is_empty() {
+                    context.spawn_background(builder.clone().warm_up_connections());
+                }
                 submissions.extend(
-                    packages.iter().map(|package| builder.clone().offer_package(package.clone())),
+                    others.into_iter().map(|package| builder.clone().offer_package(package)),
                 );
+                chains.spawn(builder.offer_chain(chained));
             }
         }
         let mut reader_count = 0;
@@ -168,7 +175,11 @@ impl Workload {
         context.spawn_background(context.clone().print_progress());
 
         context.sleep_until(context.scenario.slots).await;
-        let (traces, reads) = tokio::join!(submissions.join_all(), pending_reads.join_all());
+        let (mut traces, chains, reads) =
+            tokio::join!(submissions.join_all(), chains.join_all(), pending_reads.join_all());
+        for chain in chains {
+            traces.extend(chain?);
+        }
         context.ended.cancel();
         context.background_tasks.close();
         context.background_tasks.wait().await;
@@ -280,6 +291,11 @@ impl Context {
     fn get_load(&self, package: &PlannedPackage) -> &Load {
         let class = self.layout.rollups[package.rollup].class;
         self.scenario.rollups[class].get_load(package.slot.into())
+    }
+
+    /// An invalid package is submitted beside its rollup's chain, which it would end.
+    fn is_chained(&self, package: &PlannedPackage) -> bool {
+        self.get_load(package).is_chained && package.defect.is_none()
     }
 
     /// Returns the rollups that `package` may import from. In a sample those were drawn before the

@@ -132,6 +132,7 @@ mod tests {
                 refine_us: 0,
                 input_len: clip_input_len(program, usize::MAX, 0),
                 imports: Vec::new(),
+                parent: None,
                 export_count: 3_072,
             };
             let no_imports = Exports::new(Bytes::new()).unwrap();

@@ -39,6 +39,7 @@ fn create_content(id: u32, input_len: usize, export_count: usize) -> Content {
         refine_us: 1_500,
         input_len,
         imports: Vec::new(),
+        parent: None,
         export_count,
     }
 }

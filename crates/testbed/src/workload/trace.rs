@@ -123,8 +123,7 @@ impl Trace {
         let state = &mut *self.state.lock();
         let outcome = &mut state.record.outcome;
         let elapsed_ms = self.get_elapsed_ms(outcome);
-        let get_key = |package: &SignedPackage| (package.core, package.anchor_slot);
-        if state.sent_packages.iter().all(|sent| get_key(sent) != get_key(package)) {
+        if state.sent_packages.iter().all(|sent| sent.encoded != package.encoded) {
             outcome.package_hashes.push(package.hash());
             state.sent_packages.push(package.clone());
         }
@@ -154,6 +153,19 @@ impl Trace {
 
     /// Records the end of the measured submission.
     pub async fn finish_submission(&self, result: Result<VerifiedReceipt, SubmitError>) {
+        self.record_end(result.as_ref().map_err(ToString::to_string));
+        self.save_result(None, result).await;
+    }
+
+    /// As [`Self::finish_submission`], once a package of a chain is confirmed or given up.
+    pub async fn finish_block(&self, result: Result<VerifiedReceipt, String>) {
+        self.record_end(result.as_ref().map_err(String::clone));
+        if let Ok(receipt) = result {
+            self.save_receipt(receipt).await;
+        }
+    }
+
+    fn record_end(&self, result: Result<&VerifiedReceipt, String>) {
         {
             let outcome = &mut self.state.lock().record.outcome;
             let elapsed_ms = self.get_elapsed_ms(outcome);
@@ -173,7 +185,6 @@ impl Trace {
         self.context.add_to_counter(counter, 1);
         self.uploaded.cancel();
         self.finished.cancel();
-        self.save_result(None, result).await;
     }
 
     /// Keeps what invariant 5 checks of `result`. `package_hash` is as in [`Rejection`].

@@ -22,7 +22,7 @@ pub fn describe_output(output: &Output) -> String {
     String::from_utf8_lossy(&[&output.stderr[..], &output.stdout].concat()).into_owned()
 }
 
-/// Asserts that `output` is that of a passed run of `smoke.toml`, and returns its JSON report.
+/// Asserts that `output` is that of a passed run, and returns its JSON report.
 fn read_passed_report(directory: &Path, output: &Output) -> anyhow::Result<Value> {
     let text = describe_output(output);
     assert!(output.status.success(), "{text}");
@@ -56,6 +56,28 @@ fn smoke_passes_and_leaves_only_its_report() -> anyhow::Result<()> {
         assert!(value > Some(0.0), "{pointer} is {value:?}");
     }
     assert_eq!(fs::read_dir(directory.path())?.count(), 1);
+    Ok(())
+}
+
+#[test]
+fn chained_packages_import_their_parents_and_pass_the_invariants() -> anyhow::Result<()> {
+    let directory = tempfile::tempdir()?;
+    let mut scenario = "name = 'chains'\nseed = 3\nslots = 3\n[cluster]\nvalidators = 6\n\
+        slot_ms = 2000\nrotation_slots = 10\nepoch_slots = 20\nretention_slots = 100\n"
+        .to_string();
+    for has_report_check in [true, false] {
+        scenario += &format!(
+            "[[rollups]]\nname = '{has_report_check}'\ncount = 1\ninterval_ms = 250\nimports = 2\n\
+             exports = 3\nimport_parent = true\nreport_check = {has_report_check}\n"
+        );
+    }
+    fs::write(directory.path().join("chains.toml"), scenario)?;
+    let arguments = ["run", "chains.toml", "--report", "report.json", "--summary", "summary.json"];
+    let output = create_command(directory.path(), &arguments).output()?;
+    read_passed_report(directory.path(), &output)?;
+    let summary: Value = serde_json::from_slice(&fs::read(directory.path().join("summary.json"))?)?;
+    let packages = summary["packages"].as_array().unwrap();
+    assert_eq!(packages.iter().filter(|package| package["import_count"] == 2).count(), 2 * 23);
     Ok(())
 }
 
