@@ -121,7 +121,7 @@ impl Client {
             ));
         }
         Ok(self.spawn_with_events(|client, events| async move {
-            let options = build_options(timeout_secs, is_checked, events);
+            let options = build_options(timeout_secs, is_checked, Some(events));
             Ok(convert_verified(client.submit(&package, options).await?))
         })?)
     }
@@ -139,7 +139,7 @@ impl Client {
         Ok(self.spawn_with_events(|client, events| async move {
             let (_guard, key) = (lock.lock().await, SigningKey::new(secret_key));
             let work = run_blocking(Pool::Long, || work.build_work()).await?;
-            let options = build_options(timeout_secs, is_checked, events);
+            let options = build_options(timeout_secs, is_checked, Some(events));
             let receipt = client.submit_resumable(&work, &key, core, &[], &journal, options);
             Ok(convert_verified(receipt.await?))
         })?)
@@ -285,10 +285,16 @@ fn select_source(from_shards: bool) -> Source {
 }
 
 /// Each guarantee becomes one of `events`, and each failure a log line.
-fn build_options(timeout_secs: f64, is_checked: bool, events: EventSender) -> SubmitOptions {
+pub fn build_options(
+    timeout_secs: f64,
+    is_checked: bool,
+    events: Option<EventSender>,
+) -> SubmitOptions {
     let on_event = move |SubmitEvent { validator, kind, .. }: SubmitEvent<'_>| match kind {
         EventKind::Guaranteed(guarantee) => {
-            _ = events.send(convert_guarantee(guarantee.guarantee()))
+            if let Some(events) = &events {
+                _ = events.send(convert_guarantee(guarantee.guarantee()));
+            }
         }
         EventKind::Late(_) | EventKind::Failed(_) => {
             tracing::info!(target: "coreguard", "validator {validator}: {kind}");
@@ -302,7 +308,7 @@ fn build_options(timeout_secs: f64, is_checked: bool, events: EventSender) -> Su
     }
 }
 
-fn convert_verified(receipt: VerifiedReceipt) -> Value {
+pub fn convert_verified(receipt: VerifiedReceipt) -> Value {
     convert_receipt(&receipt.to_receipt())
 }
 

@@ -2,7 +2,7 @@
 
 use std::{fmt::Display, io};
 
-use coreguard_client::{Cause, Error, Evidence, JournalError, SubmitError};
+use coreguard_client::{Cause, ChainError, Error, Evidence, JournalError, SubmitError};
 use coreguard_protocol::{ReceiptError, Refusal};
 use coreguard_recovery::Error as RecoveryError;
 use pyo3::{
@@ -62,20 +62,27 @@ impl From<Exception> for PyErr {
 
 impl From<Error> for Exception {
     fn from(error: Error) -> Self {
-        let message = error.to_string();
-        Self(match error {
-            Error::Socket(error) => error.into(),
-            Error::ExpiredCursor { next_cursor, .. } => {
-                ExpiredCursorError::new_err((message, next_cursor.map(|cursor| Cursor(*cursor))))
-            }
-            Error::Receipt(ReceiptError::UnconfirmedValidators(_)) => {
-                UnconfirmedReceiptError::new_err(message + "; call Client.verify_receipt")
-            }
-            _ if is_invalid_argument(&error) => PyValueError::new_err(message),
-            _ if is_invalid_data(&error) => InvalidDataError::new_err(message),
-            _ if error.is_busy() => BusyError::new_err(message),
-            _ => UnavailableError::new_err(message),
-        })
+        match error {
+            Error::Socket(error) => Self(error.into()),
+            error => Self(convert_error(&error)),
+        }
+    }
+}
+
+fn convert_error(error: &Error) -> PyErr {
+    let message = error.to_string();
+    match error {
+        Error::ExpiredCursor { next_cursor, .. } => ExpiredCursorError::new_err((
+            message,
+            next_cursor.clone().map(|cursor| Cursor(*cursor)),
+        )),
+        Error::Receipt(ReceiptError::UnconfirmedValidators(_)) => {
+            UnconfirmedReceiptError::new_err(message + "; call Client.verify_receipt")
+        }
+        _ if is_invalid_argument(error) => PyValueError::new_err(message),
+        _ if is_invalid_data(error) => InvalidDataError::new_err(message),
+        _ if error.is_busy() => BusyError::new_err(message),
+        _ => UnavailableError::new_err(message),
     }
 }
 
@@ -103,33 +110,53 @@ fn is_invalid_data(error: &Error) -> bool {
 
 impl From<SubmitError> for Exception {
     fn from(error: SubmitError) -> Self {
+        Self(convert_submit_error(&error, error.to_string()))
+    }
+}
+
+impl From<ChainError> for Exception {
+    fn from(error: ChainError) -> Self {
         let message = error.to_string();
-        let from_cause = |cause| OutcomeUnknownError::new_err((message.clone(), cause));
         Self(match error {
-            SubmitError::Rejected(refusal) => {
-                RejectedError::new_err(list_refusal_arguments(message, refusal))
+            ChainError::Failed { error, .. } => convert_submit_error(&error, message),
+            ChainError::Closed => {
+                OutcomeUnknownError::new_err((message.clone(), UnavailableError::new_err(message)))
             }
-            SubmitError::Expired(cause) => ExpiredError::new_err((message, convert_cause(cause))),
-            SubmitError::Unknown { cause, .. } | SubmitError::Timeout { cause, .. } => {
-                from_cause(convert_cause(cause))
-            }
-            SubmitError::ReportMismatch(mismatch) => {
-                let expected = match &mismatch.evidence {
-                    Evidence::ExpectedReport(report) => Some(convert_report(report)),
-                    Evidence::FailedAudit(_) => None,
-                };
-                let receipt = convert_receipt(&mismatch.receipt.to_receipt());
-                ReportMismatchError::new_err((message, receipt, expected))
-            }
-            SubmitError::Journal(error) => return error.into(),
-            SubmitError::Client(Error::Clock(offset)) => {
-                from_cause(convert_cause(Cause::Clock(offset)))
-            }
-            SubmitError::Client(error) if is_invalid_argument(&error) => return error.into(),
-            // An earlier call may have sent the package.
-            SubmitError::Client(error) => from_cause(Self::from(error).0),
-            SubmitError::Attempt(error) => from_cause(Self::from_unavailable(error).0),
+            ChainError::BadMaxInFlight(_)
+            | ChainError::BadParentImport { .. }
+            | ChainError::OtherBlock(_) => PyValueError::new_err(message),
         })
+    }
+}
+
+fn convert_submit_error(error: &SubmitError, message: String) -> PyErr {
+    let from_cause = |cause| OutcomeUnknownError::new_err((message.clone(), cause));
+    match error {
+        SubmitError::Rejected(refusal) => {
+            RejectedError::new_err(list_refusal_arguments(message, *refusal))
+        }
+        SubmitError::Expired(cause) => {
+            ExpiredError::new_err((message, convert_cause(cause.clone())))
+        }
+        SubmitError::Unknown { cause, .. } | SubmitError::Timeout { cause, .. } => {
+            from_cause(convert_cause(cause.clone()))
+        }
+        SubmitError::ReportMismatch(mismatch) => {
+            let expected = match &mismatch.evidence {
+                Evidence::ExpectedReport(report) => Some(convert_report(report)),
+                Evidence::FailedAudit(_) => None,
+            };
+            let receipt = convert_receipt(&mismatch.receipt.to_receipt());
+            ReportMismatchError::new_err((message, receipt, expected))
+        }
+        SubmitError::Journal(error) => convert_journal_error(error),
+        SubmitError::Client(Error::Clock(offset)) => {
+            from_cause(convert_cause(Cause::Clock(*offset)))
+        }
+        SubmitError::Client(error) if is_invalid_argument(error) => convert_error(error),
+        // An earlier call may have sent the package.
+        SubmitError::Client(error) => from_cause(convert_error(error)),
+        SubmitError::Attempt(error) => from_cause(Exception::from_unavailable(error).0),
     }
 }
 
@@ -148,16 +175,18 @@ fn list_refusal_arguments(message: String, refusal: Refusal) -> (String, u8, u32
 
 impl From<JournalError> for Exception {
     fn from(error: JournalError) -> Self {
-        let message = error.to_string();
-        Self(match error {
-            JournalError::Io { source, .. } if source.kind() != io::ErrorKind::InvalidInput => {
-                io::Error::new(source.kind(), message).into()
-            }
-            JournalError::Io { .. } | JournalError::Invalid(_) => {
-                InvalidDataError::new_err(message)
-            }
-            JournalError::Locked(_) => PyBlockingIOError::new_err(message),
-            JournalError::OtherWork(_) => PyValueError::new_err(message),
-        })
+        Self(convert_journal_error(&error))
+    }
+}
+
+fn convert_journal_error(error: &JournalError) -> PyErr {
+    let message = error.to_string();
+    match error {
+        JournalError::Io { source, .. } if source.kind() != io::ErrorKind::InvalidInput => {
+            io::Error::new(source.kind(), message).into()
+        }
+        JournalError::Io { .. } | JournalError::Invalid(_) => InvalidDataError::new_err(message),
+        JournalError::Locked(_) => PyBlockingIOError::new_err(message),
+        JournalError::OtherWork(_) => PyValueError::new_err(message),
     }
 }

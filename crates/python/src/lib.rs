@@ -11,6 +11,7 @@
 #![recursion_limit = "256"]
 
 mod call;
+mod chain;
 mod client;
 mod errors;
 mod follower;
@@ -29,6 +30,7 @@ mod _native {
     #[pymodule_export]
     use crate::{
         call::Call,
+        chain::{ChainSubmitter, PendingBlock},
         client::Client,
         follower::{Cursor, Follower},
         journal::Journal,

@@ -34,6 +34,11 @@ struct ProgramArgument {
 impl WorkArgument {
     /// It blocks while it hashes the data.
     pub fn build_work(self) -> Result<Work> {
+        self.build_block(&[])
+    }
+
+    /// As [`Self::build_work`], for a block whose first imports are `parent_indices` of its parent.
+    pub fn build_block(self, parent_indices: &[i64]) -> Result<Work> {
         let Self(data, program, imports) = self;
         let mut builder = match program {
             Some(ProgramArgument { blob, export_count, payload, refine_gas }) => {
@@ -52,6 +57,9 @@ impl WorkArgument {
                 builder.export_count(data.len().div_ceil(SEGMENT_LEN))
             }
         };
+        for &index in parent_indices {
+            builder = builder.import_parent(check_segment_index(index)?);
+        }
         for (source, index, is_by_package) in imports {
             let root = match is_by_package {
                 true => RootIdentifier::Indirect(source.into()),

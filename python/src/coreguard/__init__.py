@@ -2,6 +2,7 @@
 
 from ._native import MAX_FILE_SIZE, SEGMENT_SIZE, Cursor, Journal, Network, verify_receipt
 from .builder import build_package, load_key
+from .chain import ChainSubmitter, PendingBlock
 from .client import Client
 from .errors import (
     BusyError,
@@ -42,6 +43,7 @@ __all__ = [
     "Bundle",
     "BusyError",
     "Certificate",
+    "ChainSubmitter",
     "Client",
     "ClockError",
     "CoreguardError",
@@ -59,6 +61,7 @@ __all__ = [
     "Network",
     "OutcomeUnknownError",
     "Package",
+    "PendingBlock",
     "Program",
     "Reason",
     "Receipt",

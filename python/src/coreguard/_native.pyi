@@ -27,12 +27,14 @@ __all__ = [
     "PUBLISH_CODE_HASH",
     "SEGMENT_SIZE",
     "Call",
+    "ChainSubmitter",
     "Client",
     "Cursor",
     "Follower",
     "Journal",
     "Network",
     "Parameters",
+    "PendingBlock",
     "build_package",
     "compute_file_root",
     "is_segment_proven",
@@ -44,6 +46,7 @@ __all__ = [
 
 _T = TypeVar("_T")
 _Work: TypeAlias = tuple[bytes, Program | None, Sequence[Import]]
+_ChainOptions: TypeAlias = tuple[Sequence[int], int, str | PathLike[str] | None, int, bytes | None]
 
 MAX_FILE_SIZE: Final[int]
 MAX_REFINE_GAS: Final[int]
@@ -128,6 +131,23 @@ class Cursor:
 class Follower:
     def __new__(cls, client: Client, cursor: Cursor) -> Self: ...
     def advance_cursor(self) -> Call[tuple[Cursor, Guarantee | None, bool, bool]]: ...
+
+@final
+class ChainSubmitter:
+    def __new__(cls, client: Client) -> Self: ...
+    def start(self, secret_key: bytes, core: int, options: _ChainOptions) -> Call[object]: ...
+    @property
+    def next_index(self) -> int: ...
+    def submit_block(
+        self, work: _Work, parent_indices: Sequence[int], timeout_secs: float, is_checked: bool
+    ) -> Call[PendingBlock]: ...
+    def close(self) -> Call[object]: ...
+
+@final
+class PendingBlock:
+    @property
+    def index(self) -> int: ...
+    def wait_for_receipt(self) -> Call[Receipt]: ...
 
 @final
 class Client:

@@ -32,7 +32,7 @@ ExpectedReport = Report | Callable[[Package], Awaitable[Report]]
 ReportCheck = bool | ExpectedReport
 """Whether to compute the expected report, or that report, or a function that returns it."""
 
-_DEFAULT_TIMEOUT_SECS = 90.0
+DEFAULT_TIMEOUT_SECS = 90.0
 
 
 class Client:
@@ -68,7 +68,7 @@ class Client:
         self,
         package: Package,
         *,
-        timeout_secs: float = _DEFAULT_TIMEOUT_SECS,
+        timeout_secs: float = DEFAULT_TIMEOUT_SECS,
         on_guarantee: GuaranteeCallback | None = None,
         report_check: ReportCheck = True,
     ) -> Receipt:
@@ -99,7 +99,7 @@ class Client:
         *,
         program: Program | None = None,
         imports: Imports = (),
-        timeout_secs: float = _DEFAULT_TIMEOUT_SECS,
+        timeout_secs: float = DEFAULT_TIMEOUT_SECS,
         on_guarantee: GuaranteeCallback | None = None,
         report_check: ReportCheck = True,
     ) -> Receipt:
@@ -136,19 +136,19 @@ class Client:
         return await run_call(self._client.compute_report(package, refinements))
 
     async def wait_for_receipt(
-        self, package_hash: bytes, core: int, *, timeout_secs: float = _DEFAULT_TIMEOUT_SECS
+        self, package_hash: bytes, core: int, *, timeout_secs: float = DEFAULT_TIMEOUT_SECS
     ) -> Receipt:
         """Returns the receipt of a package that was just submitted to `core`."""
         return await run_call(self._client.wait_for_receipt(package_hash, core, timeout_secs))
 
     async def find_guarantee(
-        self, package_hash: bytes, *, timeout_secs: float = _DEFAULT_TIMEOUT_SECS
+        self, package_hash: bytes, *, timeout_secs: float = DEFAULT_TIMEOUT_SECS
     ) -> Guarantee:
         """Returns the verified guarantee of a retained package. Raises `UnavailableError`."""
         return await run_call(self._client.find_guarantee(package_hash, timeout_secs, False))
 
     async def find_certified_guarantee(
-        self, package_hash: bytes, *, timeout_secs: float = _DEFAULT_TIMEOUT_SECS
+        self, package_hash: bytes, *, timeout_secs: float = DEFAULT_TIMEOUT_SECS
     ) -> Guarantee:
         """As `find_guarantee`, but only if a quorum confirms that it holds the shards."""
         return await run_call(self._client.find_guarantee(package_hash, timeout_secs, True))

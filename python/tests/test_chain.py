@@ -1,0 +1,97 @@
+"""A rollup's blocks in a pipeline."""
+
+import asyncio
+
+import pytest
+from harness import generate_data, start_devnet
+
+from coreguard import SEGMENT_SIZE, ChainSubmitter, Client, OutcomeUnknownError
+
+
+def generate_block(index):
+    return generate_data(2 * SEGMENT_SIZE, seed=index)
+
+
+async def submit_blocks(chain, count):
+    blocks = []
+    for index in range(chain.next_index, chain.next_index + count):
+        parent_imports = [1] if index else []
+        blocks.append(await chain.submit_block(generate_block(index), parent_imports=parent_imports))
+    return blocks
+
+
+async def check_chain(client, blocks):
+    """Requires that each block has its data, and imports that of its parent."""
+    for block in blocks:
+        receipt = await block
+        receipt.report.verify_file(generate_block(block.index))
+        bundle = await client.fetch_bundle(receipt.guarantee)
+        expected = [generate_block(block.index - 1)[SEGMENT_SIZE:]] if block.index else []
+        assert [segment.data for segment in bundle.imports] == expected
+
+
+async def test_chain_moves_to_a_fallback_core_after_its_guarantors_are_killed():
+    with start_devnet(validators=9, slot_ms=1000, rotation_slots=600) as devnet:
+        async with (
+            Client(devnet.network) as client,
+            ChainSubmitter(client, devnet.key, 0, fallback_cores=[1], max_in_flight=4) as chain,
+        ):
+            (first,) = await submit_blocks(chain, 1)
+            guarantee = (await first).guarantee
+            blocks = await submit_blocks(chain, 4)
+            devnet.kill_validators(index for index, _ in guarantee.signatures)
+            blocks += await submit_blocks(chain, 8)
+            await check_chain(client, [first, *blocks])
+            assert (await blocks[-1]).report.core != guarantee.report.core
+
+
+async def test_killed_builder_resumes_with_the_same_packages(devnet, client):
+    script = """
+async def main():
+    async with Client(network) as client:
+        async with ChainSubmitter(client, key, 0, journal_path="chain.journal") as chain:
+            first = await chain.submit_block(b"block 0")
+            blocks = [await chain.submit_block(b"block %d" % i, parent_imports=[0]) for i in (1, 2)]
+            open("block-0.receipt", "wb", buffering=0).write((await first).encode())
+            print((await blocks[0]).report.package_hash.hex(), flush=True)
+            os.kill(os.getpid(), 9)
+asyncio.run(main())
+"""
+    process = await asyncio.to_thread(devnet.run_script, script)
+    assert process.returncode == -9, process.stderr
+    parent = await client.verify_receipt((devnet.directory / "block-0.receipt").read_bytes())
+    await devnet.wait_for_slot(devnet.network.parameters.get_current_slot() + 1)
+    path = devnet.directory / "chain.journal"
+    resumed = ChainSubmitter(client, devnet.key, 0, journal_path=path, first_index=1, parent=parent)
+    async with resumed as chain:
+        with pytest.raises(ValueError, match="other content for block 1"):
+            await chain.submit_block(b"a fork", parent_imports=[0])
+        with pytest.raises(BlockingIOError):
+            await ChainSubmitter(client, devnet.key, 0, journal_path=path).__aenter__()
+        blocks = [await chain.submit_block(b"block %d" % i, parent_imports=[0]) for i in (1, 2, 3)]
+        receipts = await asyncio.gather(*blocks)
+    assert receipts[0].report.package_hash.hex() == process.stdout.strip()
+    receipts[2].report.verify_file(b"block 3")
+    async with ChainSubmitter(client, devnet.key, 0, journal_path=path):
+        pass
+
+
+async def test_failed_block_stops_its_descendants_but_not_its_ancestors(devnet, client):
+    async with ChainSubmitter(client, devnet.key, 1) as chain:
+        with pytest.raises(ValueError, match="which has 0 exports"):
+            await chain.submit_block(b"block 0", parent_imports=[0])
+        first = await chain.submit_block(b"block 0")
+        invalid = await chain.submit_block(b"block 1", imports=[(bytes([7] * 32), 0)])
+        descendant = await chain.submit_block(b"block 2", parent_imports=[0])
+        (await first).report.verify_file(b"block 0")
+        for block in (invalid, descendant):
+            with pytest.raises(OutcomeUnknownError, match="stopped at block 1"):
+                await block
+    with pytest.raises(OutcomeUnknownError, match="closed"):
+        await chain.submit_block(b"block 3")
+
+
+@pytest.mark.parametrize("options", [{"max_in_flight": 0}, {"fallback_cores": [3]}])
+async def test_invalid_options_are_refused(devnet, client, options):
+    with pytest.raises(ValueError, match=r"max_in_flight is 0|core 3"):
+        await ChainSubmitter(client, devnet.key, 0, **options).__aenter__()
