@@ -19,3 +19,5 @@ An independent tester of importers found it with `imports/test_guaranteed_parent
 | Wait for every validator, up to the search's timeout of 5 s | At 1,023 validators, it removes the bound on the cost of an invalid import. |
 | Let the clients retry `UnknownRoot` | An invented root is no longer refused quickly. |
 | Retry only roots that the client has seen guaranteed | It needs state across submissions in both clients, and does not help a builder that got the root from another process. |
+
+**Later.** A guarantor now waits for a parent that its own group works on, and a client retries while it is submitting a possible parent (`../chain-submitter.md`). The limits remain only for a parent that another client has sent to another group.

@@ -16,7 +16,9 @@ async def submit_blocks(chain, count):
     blocks = []
     for index in range(chain.next_index, chain.next_index + count):
         parent_imports = [1] if index else []
-        blocks.append(await chain.submit_block(generate_block(index), parent_imports=parent_imports))
+        blocks.append(
+            await chain.submit_block(generate_block(index), parent_imports=parent_imports)
+        )
     return blocks
 
 

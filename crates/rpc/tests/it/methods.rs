@@ -235,3 +235,20 @@ async fn package_subscription_resumes_from_its_cursor_on_another_validator() {
         assert!(result.await.unwrap_err().to_string().contains(message), "{message}");
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn blocks_of_a_chain_are_submitted_without_waiting_for_their_parents() {
+    let test = TestNetwork::start(build_parameters()).await;
+    let (client, key) = (connect_websocket(&test.servers[0]).await, get_builder_key());
+    let mut packages = vec![test.sign_package(1, &build_file(100), &key)];
+    for len in 101..104 {
+        let parent_hash = packages.last().unwrap().hash();
+        let work = PackageBuilder::publish(build_file(len)).import(parent_hash, 0).build().unwrap();
+        packages.push(work.sign(&test.network, 1, test.get_current_slot(), &key));
+    }
+    let calls = (packages.iter())
+        .map(|package| call_method(&client, "submitAndWait", build_submit_params(package)));
+    for (package, receipt) in packages.iter().zip(futures::future::join_all(calls).await) {
+        assert_eq!(verify_receipt(&test, &receipt), json!(package.hash()));
+    }
+}
