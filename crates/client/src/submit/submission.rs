@@ -15,7 +15,7 @@ use futures::{
     stream::FuturesUnordered,
 };
 use tokio::{
-    sync::mpsc,
+    sync::{mpsc, watch},
     time::{Instant, sleep, sleep_until},
 };
 
@@ -50,6 +50,8 @@ pub(super) struct Submission<'a> {
     observer: &'a Observer<'a>,
     failover: Failover,
     exposure: Exposure,
+    /// While it is true, no attempt starts.
+    is_paused: watch::Receiver<bool>,
     registration: Option<Registration<'a>>,
     /// The guarantors whose latest attempt started while this client was submitting a parent.
     early_attempts: BTreeSet<Public>,
@@ -78,6 +80,7 @@ impl<'a> Submission<'a> {
                 client.parameters().slot_duration(),
             ),
             exposure: Exposure::default(),
+            is_paused: watch::channel(false).1,
             registration: client.running_packages.register(package),
             early_attempts: BTreeSet::new(),
             guarantors: BTreeMap::new(),
@@ -111,7 +114,11 @@ impl<'a> Submission<'a> {
 
     /// As [`Self::run`], for work that may be published twice. It returns `None` once no guarantor
     /// would sign this anchor, and does not wait for the package to expire.
-    pub(super) async fn run_while_signable(self) -> Result<Option<VerifiedReceipt>, SubmitError> {
+    pub(super) async fn run_while_signable(
+        mut self,
+        is_paused: watch::Receiver<bool>,
+    ) -> Result<Option<VerifiedReceipt>, SubmitError> {
+        self.is_paused = is_paused;
         let Self { client, package, .. } = self;
         match self.run_attempts(true).await? {
             Ending::Certified(receipt) => Ok(Some(receipt)),
@@ -141,8 +148,8 @@ impl<'a> Submission<'a> {
         let settled_slot = client.parameters().get_settled_slot(self.package.anchor_slot);
         let mut settlement = pin!(client.wait_for_slot(settled_slot));
         while !(may_abandon && self.is_safe_to_reanchor()) {
-            self.failover
-                .set_paused(active_core.borrow_and_update().is_some_and(|active| active != core));
+            let is_replaced = active_core.borrow_and_update().is_some_and(|active| active != core);
+            self.failover.set_paused(*self.is_paused.borrow_and_update() || is_replaced);
             if let Err(refusal) = self.perform_actions() {
                 return Ok(Ending::Refused(refusal));
             }
@@ -163,6 +170,7 @@ impl<'a> Submission<'a> {
                     self.failover.set_nearest_round_trip(start_time, round_trip_time);
                 }
                 _ = active_core.changed() => {}
+                Ok(()) = self.is_paused.changed() => {}
                 () = &mut window_end => self.failover.close_window(),
                 () = &mut settlement => return Ok(Ending::WindowClosed),
                 (slot, group) = &mut next_group => {

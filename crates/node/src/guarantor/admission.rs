@@ -355,6 +355,7 @@ impl Admission {
                 .filter(|job| {
                     job.claim.account == account
                         && job.read(JobState::get_source_count) > 0
+                        && !job.assembly.is_seeking_parents()
                         && job.get_age() < self.chain.timing.overload_retry_delay
                 })
                 .collect();

@@ -180,9 +180,11 @@ impl Job {
         self.admission_instant.elapsed()
     }
 
-    /// Returns whether the job has a source or a bundle, and no quorum yet.
+    /// Returns whether the job has a source or a bundle, and its parents, but no quorum yet.
     pub fn is_in_progress(&self) -> bool {
-        !self.read(JobState::is_abandoned) && !self.collector.borrow().has_quorum()
+        !self.read(JobState::is_abandoned)
+            && !self.assembly.is_seeking_parents()
+            && !self.collector.borrow().has_quorum()
     }
 
     pub fn get_progress(&self) -> Progress {

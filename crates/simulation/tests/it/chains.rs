@@ -38,10 +38,14 @@ const MAX_LATENCY: Duration = Duration::from_millis(700);
 /// Runs `scenario` on 12 validators, with and without the report check. Without it, a child names
 /// its parent by hash.
 fn run_chain(scenario: impl AsyncFn(&mut Cluster, Rollup)) {
+    run_with_budget(DEFAULT_PACKAGES_PER_SLOT, scenario);
+}
+
+fn run_with_budget(packages_per_slot: u32, scenario: impl AsyncFn(&mut Cluster, Rollup)) {
     for report_check in [ReportCheck::default(), ReportCheck::Skip] {
         let defaults = ClusterConfig::new(1, 12);
         let config = ClusterConfig {
-            packages_per_slot: DEFAULT_PACKAGES_PER_SLOT,
+            packages_per_slot,
             link: Link { delay: LINK_DELAY, ..defaults.link },
             ..defaults
         };
@@ -278,6 +282,18 @@ fn chain_without_fallback_cores_waits_at_its_bound_for_the_next_group() {
         assert_eq!((chain.next_index(), rollup.count_packages()), (4, 4));
         rollup.submit_blocks(&mut chain, 4).await;
         rollup.expect_chain(0..8).await;
+    });
+}
+
+#[test]
+fn chain_beyond_its_budget_advances_at_the_admission_rate() {
+    run_with_budget(6, async |cluster, mut rollup| {
+        let mut chain = start_chain(cluster, ChainOptions::default()).await;
+        let first_slot = cluster.get_slot();
+        rollup.submit_blocks(&mut chain, 60).await;
+        rollup.expect_chain(0..60).await;
+        let slot_count = cluster.get_slot() - first_slot;
+        assert!((4..=10).contains(&slot_count), "{slot_count}");
     });
 }
 

@@ -112,3 +112,19 @@ fn packages_with_unknown_roots_do_not_wait_for_each_other() {
         }
     });
 }
+
+#[test]
+fn waiting_child_does_not_keep_its_older_parent_from_admission() {
+    run(async |cluster| {
+        let (parent, lead) = (prepare_small(cluster, 0), cluster.get_guarantors(0)[0]);
+        cluster.wait_slots(2).await;
+        let (child, client) = (prepare_child(cluster, 0, &parent, false), cluster.create_client());
+        let (child_result, parent_result) =
+            tokio::join!(client.submit_to(lead, &child.signed, skip_report_check()), async {
+                sleep(Duration::from_millis(200)).await;
+                client.submit_to(lead, &parent.signed, skip_report_check()).await
+            });
+        parent_result.unwrap();
+        child_result.unwrap();
+    });
+}

@@ -1,6 +1,6 @@
 //! Finds a core whose group can sign: at the start, before each rotation, and after a stall.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::time::Duration;
 
 use coreguard_protocol::{CoreIndex, Public};
 use coreguard_runtime::Clock;
@@ -9,7 +9,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::{
     Client, Error, SubmitOptions,
-    submit::{failover::Phase, fallback::CoreSelector, observer::Observer},
+    submit::{fallback::CoreSelector, observer::Observer},
 };
 
 /// The next groups are probed this long before the rotation. That covers a handshake and the probe's
@@ -52,23 +52,22 @@ impl Cores {
         if can_sign {
             return home_core;
         }
-        self.clone().select_replacement(home_core, BTreeSet::new()).await.unwrap_or(home_core)
+        self.clone().select_replacement(home_core, Vec::new()).await.unwrap_or(home_core)
     }
 
-    /// Returns the best core other than `blocked_core`, if any can sign.
+    /// Returns the best core other than `blocked_core` and `excluded_cores`, if any can sign.
     pub async fn select_replacement(
         self,
         blocked_core: CoreIndex,
-        refused_cores: BTreeSet<CoreIndex>,
+        excluded_cores: Vec<CoreIndex>,
     ) -> Option<CoreIndex> {
-        let (Self { client, builder, cores, start_time }, options) =
-            (&self, SubmitOptions::default());
-        let observer = &Observer::new(&options);
-        refused_cores.into_iter().for_each(|core| observer.set_phase(core, Phase::Refused));
+        let (Self { client, builder, mut cores, start_time }, options) =
+            (self, SubmitOptions::default());
+        let (client, observer, home_core) = (&client, &Observer::new(&options), cores[0]);
+        cores.retain(|core| !excluded_cores.contains(core));
         // The chain's `start_time` is long past, so the selector defers to no other builder.
-        let (builder, home_core, start_time) = (*builder, cores[0], *start_time);
         let selector = CoreSelector { client, observer, builder, home_core, start_time };
-        selector.select_replacement(blocked_core, cores).await
+        selector.select_replacement(blocked_core, &cores).await
     }
 
     /// Connects to the current groups of all cores.

@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
+    mem::{replace, take},
     pin::pin,
     sync::Arc,
 };
@@ -13,7 +14,7 @@ use futures::{
     stream::FuturesUnordered,
 };
 use tokio::{
-    sync::{OwnedSemaphorePermit, mpsc, oneshot},
+    sync::{OwnedSemaphorePermit, mpsc, oneshot, watch},
     time::Instant,
 };
 
@@ -40,6 +41,7 @@ pub(super) struct Block {
 struct IssuedPackage {
     computation: Computation,
     abort_handle: AbortHandle,
+    is_paused: watch::Sender<bool>,
     result: Option<Result<VerifiedReceipt, SubmitError>>,
 }
 
@@ -107,7 +109,7 @@ impl Driver {
 
     fn add_block(&mut self, mut block: Block) {
         let index = self.pipeline.add_block(block.work.find_max_parent_index().is_some());
-        let recorded = std::mem::take(&mut block.recorded);
+        let recorded = take(&mut block.recorded);
         self.blocks.push_back((block, Packages::new()));
         for ChainEntry { link, package, .. } in recorded {
             self.start_package(index, package.core, package.anchor_slot, link, true);
@@ -132,6 +134,11 @@ impl Driver {
                 Action::Fail(hash) => return Err(self.take_error(hash)),
             }
         }
+        let active_hashes = self.pipeline.list_active_packages();
+        for (hash, package) in self.blocks.iter().flat_map(|(_, packages)| packages) {
+            let is_paused = !active_hashes.contains(hash);
+            package.is_paused.send_if_modified(|old| replace(old, is_paused) != is_paused);
+        }
         Ok(())
     }
 
@@ -153,7 +160,8 @@ impl Driver {
             package: JournalEntry { core, anchor_slot, package_hash },
         };
         let (shared, events) = (self.shared.clone(), self.event_sender.clone());
-        let task = PackageTask { shared, events, package, entry, is_resumed };
+        let (pause_sender, is_paused) = watch::channel(false);
+        let task = PackageTask { shared, events, package, entry, is_resumed, is_paused };
         let computation = task
             .create_computation(options.report_check.clone(), self.list_parents(position, link));
         let timeout = options.timeout.saturating_sub(start_time.elapsed());
@@ -162,7 +170,8 @@ impl Driver {
         let (submission, abort_handle) =
             abortable(submission.map(move |result| (block_index, package_hash, result)));
         self.submissions.push(submission.boxed());
-        let issued = IssuedPackage { computation, abort_handle, result: None };
+        let issued =
+            IssuedPackage { computation, abort_handle, is_paused: pause_sender, result: None };
         self.blocks[position].1.insert(package_hash, issued);
         self.pipeline.add_package(block_index, package_hash, core, link);
     }
@@ -185,7 +194,7 @@ impl Driver {
     fn handle_end(&mut self, (block_index, hash, result): PackageEnd) {
         let outcome = match &result {
             Ok(Some(receipt)) => Outcome::Certified(receipt.guarantee().segments_root()),
-            Ok(None) => Outcome::Unsignable,
+            Ok(None) => Outcome::Stale,
             Err(SubmitError::Unknown { .. }) => Outcome::Refused,
             Err(_) => Outcome::Failed,
         };
@@ -202,6 +211,8 @@ impl Driver {
         match event {
             Event::Computed(hash, root) => self.pipeline.handle_computed(hash, root),
             Event::Guaranteed(hash, root) => self.pipeline.handle_guarantee(hash, root),
+            Event::Admitted(hash) => self.pipeline.set_refused(hash, false),
+            Event::Refused(hash) => self.pipeline.set_refused(hash, true),
             Event::Stalled(stall) => self.handle_stall(stall),
         }
     }
@@ -217,8 +228,9 @@ impl Driver {
         if stall.core != self.pipeline.core() {
             self.pipeline.handle_stall(stall.core, Some(stall.hash));
         } else if self.replacements.is_empty() {
-            let search =
-                self.cores.clone().select_replacement(stall.core, self.refused_cores.clone());
+            // If all cores refuse, the whole network is busy, and further moves would add to its load.
+            let refused_cores = self.refused_cores.iter().copied().filter(|_| stall.is_refused);
+            let search = self.cores.clone().select_replacement(stall.core, refused_cores.collect());
             self.replacements.push(search.map(move |core| (stall, core)).boxed());
         }
     }

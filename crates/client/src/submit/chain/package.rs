@@ -1,29 +1,24 @@
 //! Takes one package of a chain to its receipt. This is the chain's only use of the transport.
 
-use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
 use coreguard_coding::Exports;
 use coreguard_protocol::{
-    CoreIndex, Reason, RootIdentifier, SegmentTreeRoot, VerifiedReceipt, WorkPackageHash,
+    CoreIndex, RootIdentifier, SegmentTreeRoot, VerifiedReceipt, WorkPackageHash,
 };
 use futures::{
     FutureExt,
     future::{self, BoxFuture},
 };
 use tokio::{
-    sync::mpsc,
+    sync::{mpsc, watch},
     time::{Instant, sleep},
 };
 
 use super::{Shared, journal::ChainEntry};
 use crate::{
-    Cause, EventKind, ReportCheck, SignedPackage, SubmitError, SubmitEvent, SubmitOptions,
+    AttemptError, Cause, EventKind, ReportCheck, SignedPackage, SubmitError, SubmitEvent,
+    SubmitOptions,
     submit::{
         failover::Phase, guarantors::PROBE_INTERVAL, observer::Observer, report_check::Expected,
         submission::Submission,
@@ -39,6 +34,8 @@ pub(super) type Computation = future::Shared<BoxFuture<'static, Expected>>;
 /// What a running package reports.
 pub(super) enum Event {
     Computed(WorkPackageHash, SegmentTreeRoot),
+    Admitted(WorkPackageHash),
+    Refused(WorkPackageHash),
     Guaranteed(WorkPackageHash, SegmentTreeRoot),
     Stalled(Stall),
 }
@@ -60,6 +57,7 @@ pub(super) struct PackageTask {
     pub entry: ChainEntry,
     /// Whether an earlier process has recorded the package.
     pub is_resumed: bool,
+    pub is_paused: watch::Receiver<bool>,
 }
 
 impl PackageTask {
@@ -94,15 +92,10 @@ impl PackageTask {
         if let Some(journal) = self.shared.journal.as_ref().filter(|_| !self.is_resumed) {
             journal.append(self.entry).await?;
         }
-        let has_restarted_guarantor = Arc::new(AtomicBool::new(false));
-        let options = self.intercept_events(options, has_restarted_guarantor.clone());
+        let options = self.intercept_events(options);
         let observer = &Observer::new(&options);
         let submission = async {
-            let receipt = tokio::select! {
-                biased;
-                result = self.submit_package(observer) => result?,
-                () = self.watch_group(observer, &has_restarted_guarantor) => None,
-            };
+            let receipt = self.submit_package(observer).await?;
             if receipt.is_none() {
                 // The local clock may be the cause. An equal anchor would give the same package.
                 if let Some(offset) = client.measure_clock_offset(package.core).await {
@@ -116,26 +109,19 @@ impl PackageTask {
         observer.run(client, package.core, checked).await
     }
 
-    /// Passes each guarantee to the chain, and sets `has_restarted_guarantor` after `AnchoredBeforeStart`.
-    fn intercept_events(
-        &self,
-        options: SubmitOptions,
-        has_restarted_guarantor: Arc<AtomicBool>,
-    ) -> SubmitOptions {
-        let (events, callback) = (self.events.clone(), options.on_event.clone());
+    /// Also passes the events that the chain needs to it.
+    fn intercept_events(&self, options: SubmitOptions) -> SubmitOptions {
+        let (events, hash) = (self.events.clone(), self.entry.package.package_hash);
+        let callback = options.on_event.clone();
         let on_event = move |event: SubmitEvent<'_>| {
-            match &event.kind {
+            let _ = match &event.kind {
+                EventKind::Progress(_) => events.send(Event::Admitted(hash)),
+                EventKind::Failed(AttemptError::Refused(_)) => events.send(Event::Refused(hash)),
                 EventKind::Guaranteed(guarantee) => {
-                    let (hash, root) = (guarantee.package_hash(), guarantee.segments_root());
-                    let _ = events.send(Event::Guaranteed(hash, root));
+                    events.send(Event::Guaranteed(hash, guarantee.segments_root()))
                 }
-                EventKind::Failed(error) => {
-                    let reason = error.get_refusal().map(|refusal| refusal.reason);
-                    has_restarted_guarantor
-                        .fetch_or(reason == Some(Reason::AnchoredBeforeStart), Relaxed);
-                }
-                _ => {}
-            }
+                _ => Ok(()),
+            };
             if let Some(callback) = &callback {
                 callback(event);
             }
@@ -149,25 +135,24 @@ impl PackageTask {
         observer: &Observer<'_>,
     ) -> Result<Option<VerifiedReceipt>, SubmitError> {
         let (client, package) = (&self.shared.client, &self.package);
-        let submission = Submission::new(client, package, observer).run_while_signable();
-        if !self.is_resumed {
-            return submission.await;
-        }
-        let find_receipt =
-            async { client.collect_receipt(&client.look_up_package(package).await?).await.ok() };
+        let submission = Submission::new(client, package, observer);
+        let find_receipt = async {
+            self.is_resumed.then_some(())?;
+            client.collect_receipt(&client.look_up_package(package).await?).await.ok()
+        };
         let find_receipt = find_receipt.boxed().shared();
-        tokio::select! {
+        let receipt = tokio::select! {
             biased;
-            Some(receipt) = find_receipt.clone() => Ok(Some(receipt)),
-            result = submission => match result {
-                Ok(None) => Ok(find_receipt.await),
-                result => result,
-            },
-        }
+            Some(receipt) = find_receipt.clone() => Some(receipt),
+            result = submission.run_while_signable(self.is_paused.clone()) => result?,
+            () = self.watch_group(observer) => None,
+        };
+        Ok(if receipt.is_some() { receipt } else { find_receipt.await })
     }
 
-    /// Reports stalls. It returns if a restarted guarantor refuses this anchor, and would sign a new one.
-    async fn watch_group(&self, observer: &Observer<'_>, has_restarted_guarantor: &AtomicBool) {
+    /// Reports stalls. It returns if a group that can sign refuses an anchor that is no longer recent.
+    /// That group may have restarted since, and under load it admits recent anchors first.
+    async fn watch_group(&self, observer: &Observer<'_>) {
         let (client, core, start_time) = (&self.shared.client, self.package.core, Instant::now());
         loop {
             sleep(PROBE_INTERVAL).await;
@@ -178,12 +163,13 @@ impl PackageTask {
                 _ if is_guaranteed && start_time.elapsed() < GUARANTEED_PROBE_DELAY => continue,
                 phase => phase == Some(Phase::Refused) && !is_guaranteed,
             };
+            let is_stale = is_refused
+                && client.get_current_slot() > self.package.anchor_slot.saturating_add(1);
+            if *self.is_paused.borrow() && !is_stale {
+                continue;
+            }
             let can_sign = client.probe_group(core).await;
-            if is_refused
-                && can_sign
-                && has_restarted_guarantor.load(Relaxed)
-                && client.get_current_slot() > self.package.anchor_slot
-            {
+            if is_stale && can_sign {
                 return;
             }
             if is_refused || !can_sign {

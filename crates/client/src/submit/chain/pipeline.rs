@@ -3,6 +3,9 @@
 //! A block has one or more packages, of which one is *current*. A child's *link* names the parent by
 //! its segments root as soon as that is known, which holds for every package of the parent. Before that
 //! it names the hash of the current package, and the child is issued again if another replaces that.
+//!
+//! Only current packages are sent, and none behind a refused one: it could only wait for that ancestor,
+//! and would compete with it for the guarantors' capacity.
 
 use std::collections::VecDeque;
 
@@ -25,8 +28,8 @@ pub(super) enum Action {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Outcome {
     Certified(SegmentTreeRoot),
-    /// No guarantor would sign its anchor any more.
-    Unsignable,
+    /// The guarantors do not take its anchor any more.
+    Stale,
     /// The guarantors refuse it, possibly for lack of an ancestor.
     Refused,
     /// Another package would fail too, or the caller must learn of this failure.
@@ -66,7 +69,9 @@ struct Package {
     link: Option<RootIdentifier>,
     root: Option<SegmentTreeRoot>,
     is_guaranteed: bool,
-    /// Whether its group is down or refuses. It keeps running, and counts again if the chain returns.
+    /// Whether a guarantor has refused it or the package that it replaces, and none has admitted it since.
+    is_refused: bool,
+    /// Whether its group is down or refuses. It is current again if the chain returns to its core.
     is_stalled: bool,
     /// Whether all its ancestors were confirmed when it was issued.
     has_confirmed_ancestors: bool,
@@ -114,6 +119,7 @@ impl Pipeline {
     ) {
         let has_confirmed_ancestors = block_index == self.oldest_index;
         let packages = self.get_packages(block_index);
+        let is_refused = packages.last().is_some_and(|package| package.is_refused);
         packages.retain(|package| package.hash != hash);
         packages.push(Package {
             hash,
@@ -121,6 +127,7 @@ impl Pipeline {
             link,
             root: None,
             is_guaranteed: false,
+            is_refused,
             is_stalled: false,
             has_confirmed_ancestors,
             outcome: None,
@@ -130,6 +137,11 @@ impl Pipeline {
     /// The builder's own `root` replaces that of a guarantee, which may be false.
     pub fn handle_computed(&mut self, hash: WorkPackageHash, root: SegmentTreeRoot) {
         self.update_package(hash, |package| package.root = Some(root));
+    }
+
+    /// Notes that a guarantor has refused the package, or else is working on it.
+    pub fn set_refused(&mut self, hash: WorkPackageHash, is_refused: bool) {
+        self.update_package(hash, |package| package.is_refused = is_refused);
     }
 
     pub fn handle_guarantee(&mut self, hash: WorkPackageHash, root: SegmentTreeRoot) {
@@ -148,7 +160,7 @@ impl Pipeline {
                 outcome => outcome,
             });
             if let Outcome::Certified(root) = outcome {
-                package.root = Some(root);
+                (package.root, package.is_guaranteed) = (Some(root), true);
             }
         });
     }
@@ -179,25 +191,38 @@ impl Pipeline {
         self.find_missing_package()
     }
 
-    /// Finds the first block without a current package.
+    /// Returns the packages that may start attempts. Running attempts of the others continue.
+    pub fn list_active_packages(&self) -> Vec<WorkPackageHash> {
+        self.iterate_unblocked().filter_map(|(_, current)| Some(current?.hash)).collect()
+    }
+
+    /// Finds the first block that lacks a current package, unless it has to wait.
     fn find_missing_package(&self) -> Option<Action> {
-        let mut parent = self.confirmed;
-        for (position, block) in self.blocks.iter().enumerate() {
-            let Some(current) = block.find_current(parent, self.core) else {
-                // A refused block is tried again once no missing ancestor can be the cause.
-                let is_refused = block.find_outcome(Outcome::Refused).is_some();
-                if position > 0 && is_refused || block.find_outcome(Outcome::Failed).is_some() {
-                    return None;
-                }
-                let link = parent.filter(|_| block.imports_parent).map(Parent::to_link);
-                let block_index = self.get_index(position);
-                return Some(Action::Issue { block_index, core: self.core, link });
-            };
+        let (position, (parent, _)) =
+            self.iterate_unblocked().enumerate().find(|(_, (_, current))| current.is_none())?;
+        let block = &self.blocks[position];
+        // A block that the guarantors gave up on is tried again once no ancestor can be the cause.
+        let is_waiting = position > 0 && block.find_outcome(Outcome::Refused).is_some()
+            || block.find_outcome(Outcome::Failed).is_some();
+        let link = parent.filter(|_| block.imports_parent).map(Parent::to_link);
+        let block_index = self.get_index(position);
+        (!is_waiting).then_some(Action::Issue { block_index, core: self.core, link })
+    }
+
+    /// Iterates over the parent and the current package of each block, up to and including the first
+    /// whose package is missing or refused.
+    fn iterate_unblocked(&self) -> impl Iterator<Item = (Option<Parent>, Option<&Package>)> {
+        let (mut parent, mut is_blocked) = (self.confirmed, false);
+        self.blocks.iter().map_while(move |block| {
+            let current = block.find_current(parent, self.core);
+            let item = (!is_blocked).then_some((parent, current));
+            is_blocked = current.is_none_or(|package| package.is_refused && !package.is_guaranteed);
             // The packages of a block have equal exports, unless its program reads the anchor or core.
-            let root = current.root.or(block.packages.iter().rev().find_map(|other| other.root));
-            parent = Some(Parent { hash: current.hash, root });
-        }
-        None
+            let any_root = block.packages.iter().rev().find_map(|other| other.root);
+            parent = current
+                .map(|package| Parent { hash: package.hash, root: package.root.or(any_root) });
+            item
+        })
     }
 
     fn get_index(&self, position: usize) -> u64 {

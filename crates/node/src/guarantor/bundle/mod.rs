@@ -33,7 +33,10 @@ mod upload;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::{Arc, Weak, atomic::AtomicU32},
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicU32, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -84,6 +87,8 @@ pub struct Assembly {
     imports: watch::Sender<Weak<Imports>>,
     /// Whether this guarantor has matched the imports and prerequisites to their parents.
     is_resolved: watch::Sender<bool>,
+    /// The sources that are searching for those parents.
+    parent_search_count: AtomicU32,
     /// The keys that it has matched to its own exports, and not to a guarantee.
     unverified_parents: Mutex<BTreeSet<GuaranteeKey>>,
     /// By sender, until a share takes them.
@@ -92,6 +97,13 @@ pub struct Assembly {
     share_generation: AtomicU32,
     /// By the co-guarantor that may ask for it.
     direct_readers: Mutex<BTreeMap<ValIndex, Weak<DirectReader>>>,
+}
+
+impl Assembly {
+    /// Returns whether the job waits for a parent. It must not take the capacity that the parent needs.
+    pub fn is_seeking_parents(&self) -> bool {
+        self.parent_search_count.load(Relaxed) > 0 && !*self.is_resolved.borrow()
+    }
 }
 
 impl BundleTransfer {

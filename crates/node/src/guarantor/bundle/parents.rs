@@ -4,7 +4,10 @@
 //! then runs on this guarantor's own exports of the parent, so that a chain advances at the rate of
 //! refine and not of round trips. It is signed only once the parent has a guarantee of those exports.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
 
 use coreguard_coding::Exports;
 use coreguard_network::TrafficClass;
@@ -31,6 +34,9 @@ type Parents = BTreeMap<GuaranteeKey, Parent>;
 impl BundleTransfer {
     /// Returns the parent of each dependency of `job`.
     pub(super) async fn find_parents(&self, job: &Job) -> Result<Parents, Reason> {
+        let search_count = &job.assembly.parent_search_count;
+        search_count.fetch_add(1, Relaxed);
+        let _guard = scopeguard::guard((), |()| _ = search_count.fetch_sub(1, Relaxed));
         let get_exports = |parent: &Job| {
             let root = parent.read(JobState::get_usable_root)?;
             let exports = self.custody.cache.get_exports(&root)?;

@@ -97,7 +97,7 @@ fn return_to_a_core_issues_no_further_package() {
 fn receipt_on_a_parent_package_without_a_receipt_does_not_count() {
     let mut pipeline = create_pipeline();
     certify_package(&mut pipeline, 30);
-    end_package(&mut pipeline, 20, Outcome::Unsignable);
+    end_package(&mut pipeline, 20, Outcome::Stale);
     issue_package(&mut pipeline, 21, HOME, Some(Direct(to_root(1))));
     certify_package(&mut pipeline, 10);
     certify_package(&mut pipeline, 21);
@@ -108,7 +108,7 @@ fn receipt_on_a_parent_package_without_a_receipt_does_not_count() {
 #[test]
 fn child_by_root_is_issued_again_only_if_the_parent_gets_another_root() {
     let mut pipeline = create_pipeline();
-    end_package(&mut pipeline, 10, Outcome::Unsignable);
+    end_package(&mut pipeline, 10, Outcome::Stale);
     issue_package(&mut pipeline, 11, HOME, None);
     certify_package(&mut pipeline, 20);
     assert_eq!(pipeline.poll_action(), None);
@@ -144,4 +144,25 @@ fn failure_waits_for_the_confirmation_of_the_ancestors() {
     certify_package(&mut pipeline, 10);
     expect_confirmations(&mut pipeline, &[10]);
     assert_eq!(pipeline.poll_action(), Some(Action::Fail(to_hash(20))));
+}
+
+#[test]
+fn descendants_of_a_refused_package_wait_until_it_or_its_replacement_is_admitted() {
+    let mut pipeline = create_pipeline();
+    pipeline.handle_guarantee(to_hash(10), to_root(1));
+    for id in [10, 20] {
+        pipeline.set_refused(to_hash(id), true);
+    }
+    pipeline.add_block(false);
+    assert_eq!(pipeline.poll_action(), None);
+    assert_eq!(pipeline.list_active_packages(), [10, 20].map(to_hash));
+
+    pipeline.set_core(FALLBACK);
+    pipeline.handle_stall(HOME, None);
+    issue_package(&mut pipeline, 21, FALLBACK, Some(Direct(to_root(1))));
+    assert_eq!(pipeline.poll_action(), None);
+    pipeline.set_refused(to_hash(21), false);
+    issue_package(&mut pipeline, 31, FALLBACK, Some(Indirect(to_hash(21))));
+    issue_package(&mut pipeline, 40, FALLBACK, None);
+    assert_eq!(pipeline.list_active_packages(), [10, 21, 31, 40].map(to_hash));
 }
