@@ -95,5 +95,5 @@ async def test_failed_block_stops_its_descendants_but_not_its_ancestors(devnet, 
 
 @pytest.mark.parametrize("options", [{"max_in_flight": 0}, {"fallback_cores": [3]}])
 async def test_invalid_options_are_refused(devnet, client, options):
-    with pytest.raises(ValueError, match=r"max_in_flight is 0|core 3"):
+    with pytest.raises(ValueError, match=r"max_in_flight is 0|core is 3"):
         await ChainSubmitter(client, devnet.key, 0, **options).__aenter__()
