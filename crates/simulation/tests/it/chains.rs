@@ -241,7 +241,8 @@ fn rotation_fails_no_descendant() {
 #[test]
 fn chain_leaves_a_dead_group_and_returns_at_the_rotation() {
     run_chain(async |cluster, mut rollup| {
-        let options = ChainOptions { fallback_cores: vec![1, 2], ..Default::default() };
+        // The dead group does not rotate to the fallback core, which would also end the stay there.
+        let options = ChainOptions { fallback_cores: vec![2], ..Default::default() };
         let mut chain = start_chain(cluster, options).await;
         wait_before_rotation(cluster, Duration::from_secs(6)).await;
         rollup.submit_blocks(&mut chain, 4).await;
@@ -267,6 +268,10 @@ fn rotation_to_a_dead_group_waits_for_no_timeout() {
         rollup.submit_blocks(&mut chain, 20).await;
         let (receipts, latencies) = rollup.expect_chain(0..20).await;
         assert!(!list_cores(&receipts[9..]).contains(&0));
+        let is_sent_to_dead_group = |package: &Arc<TestPackage>| {
+            package.signed.core == 0 && package.signed.anchor_slot >= next_slot
+        };
+        assert!(!rollup.log.lock().registered.iter().any(is_sent_to_dead_group));
         check_latencies(&latencies, Duration::from_millis(1_200));
     });
 }
