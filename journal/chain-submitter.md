@@ -1,0 +1,44 @@
+# Pipelining a rollup's blocks
+
+## Problem
+A rollup makes a block every 250 ms to 2 s, and each imports its parent. A receipt takes 400 to 800 ms across regions, so a block must leave before its parent has one. A hand-made pipeline of 250 ms blocks lost 48 of 120 to one killed validator: each guarantor looked the parent up for 0.9 s, and after three refusals the client gave up, for that block and all its descendants.
+
+## How a child names its parent
+| Option | Result |
+|---|---|
+| Always by segments root | Holds for every duplicate of the parent, and a new group finds it in its store. But a builder without the report check learns the root only from the guarantee, after 240 to 340 ms on an idle host. That caps the rate near one block per 250 ms, and leaves no capacity to catch up. |
+| Always by package hash | Needs no wait. But a new group polls 128 peers for a hash, and one block in 120 crosses a rotation, which is most of a 1% budget. Each replacement of a package also replaces all its descendants. |
+| **By root once it is known, and before that by hash** | Chosen. The first two were rejected by these figures, and not built. |
+
+A receipt counts only if its link names the confirmed parent. A child on the hash of an uncertified duplicate has the right content, but `audit` could not verify its mapping, so it is issued again. The same rule covers a program whose exports depend on the anchor or the core.
+
+## Client
+`Pipeline` is a state machine without I/O or time. `PackageTask` is its only use of the transport, so a direct path to all three guarantors replaces only `Submission` below it.
+
+| Question | Chosen | Not built, and why |
+|---|---|---|
+| Who picks the core | The chain, for all its blocks | `submit_work` per block: each would detect the same dead group by its own timeout, and might pick another fallback, which lacks the parent's exports. |
+| A rotation to a dead group | The next groups are probed 1.5 s before it | Finding out by a stall takes 400 ms and a probe's timeout of 750 ms. With 200 of 1,023 down, that would hit a tenth of the rollups at each rotation. |
+| A package that cannot be signed | Anchored again at once | Waiting for `Expired`, which takes 8 to 30 slots. Duplicates count once anyway. |
+| The journal | One file, one `fdatasync` per package, rewritten every 1,280 blocks | A `Journal` per block also syncs the directory. The data is not stored, since the rollup has it. |
+| The report check's imports | The builder's own exports of the parent | Fetching them needs the parent's guarantee, a lookup and a read, for each block. |
+
+Other submissions, and so JSON-RPC, get the part that needs no key: `UnknownRoot` is not decisive while the same client is submitting a possible parent.
+
+## Guarantor
+A child runs on the guarantor's own exports of its parent, and is signed only once that parent has a guarantee of the same root. Without own exports, the simulation's tests of a killed lead and of a rotation miss their latency bounds. A root is unknown before refine, so a child by root waits for any unfinished package of its builder. Only packages admitted before its first lookup ended count, and among those that wait themselves only earlier ones, so an invented root is still refused.
+
+## A wrong guess: that a child which waits costs nothing
+The first version passed every simulation test, and then collapsed in `cadence.toml` on a host with a load average of 56 to 103 on 32 CPUs. Late timers made a lead refuse one block as `Overloaded`. It admitted later blocks, which waited for the refused one, counted as in progress, and so kept it refused. Once its anchor was two slots old, it also counted as backlog. One chain stood still for 66 s, and each of its blocks became 10 to 12 packages as the chain moved from core to core.
+
+| Change | Test that fails without it |
+|---|---|
+| A job that seeks its parents does not count against admission | `waiting_child_does_not_keep_its_older_parent_from_admission` |
+| No block is sent behind a refused one, and a replaced package starts no attempt | `chain_beyond_its_budget_advances_at_the_admission_rate` |
+| A refused package is anchored again after two slots | `chain_anchors_again_for_a_restarted_pair` |
+| Refusals move a chain to each core at most once per rotation | None |
+
+The changes were not measured one by one. On a host with a load average of 94 to 154, the same rollup then kept advancing, with at most 4 packages per block and pauses of up to 15 s. A refine of 5 to 30 ms took 264 ms there at the median, so it still fell behind.
+
+## Two tests that could not fail
+With the probes before a rotation disabled, both tests of them still passed. The dead group had rotated onto a fallback core, which moved the chain home for another reason, and the other test's latency bound was too loose. They now use another core, and require that no package goes to the dead group.
