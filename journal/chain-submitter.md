@@ -29,7 +29,7 @@ Other submissions, and so JSON-RPC, get the part that needs no key: `UnknownRoot
 A child runs on the guarantor's own exports of its parent, and is signed only once that parent has a guarantee of the same root. Without own exports, the simulation's tests of a killed lead and of a rotation miss their latency bounds. A root is unknown before refine, so a child by root waits for any unfinished package of its builder. Only packages admitted before its first lookup ended count, and among those that wait themselves only earlier ones, so an invented root is still refused.
 
 ## A wrong guess: that a child which waits costs nothing
-The first version passed every simulation test, and then collapsed in `cadence.toml` on a host with a load average of 56 to 103 on 32 CPUs. Late timers made a lead refuse one block as `Overloaded`. It admitted later blocks, which waited for the refused one, counted as in progress, and so kept it refused. Once its anchor was two slots old, it also counted as backlog. One chain stood still for 66 s, and each of its blocks became 10 to 12 packages as the chain moved from core to core.
+The first version passed every simulation test, and then collapsed in `cadence.toml` on a host with a load average of 56 to 103 on 32 CPUs. The builders' events and the admission code show why. Late timers made a lead refuse one block as `Overloaded`. It admitted later blocks, which waited for the refused one, counted as in progress, and so kept it refused. Once its anchor was two slots old, it also counted as backlog. One chain stood still for 66 s, and each of its blocks became 10 to 12 packages as the chain moved from core to core.
 
 | Change | Test that fails without it |
 |---|---|
@@ -38,7 +38,7 @@ The first version passed every simulation test, and then collapsed in `cadence.t
 | A refused package is anchored again after two slots | `chain_anchors_again_for_a_restarted_pair` |
 | Refusals move a chain to each core at most once per rotation | None |
 
-The changes were not measured one by one. On a host with a load average of 94 to 154, the same rollup then kept advancing, with at most 4 packages per block and pauses of up to 15 s. A refine of 5 to 30 ms took 264 ms there at the median, so it still fell behind.
+The changes were not measured one by one. On a host with a load average of 94 to 154, the first 70 blocks of that rollup then took at most 4 packages each, with pauses of up to 15 s. A refine of 5 to 30 ms took 264 ms there at the median, so it still fell behind.
 
 ## Two tests that could not fail
 With the probes before a rotation disabled, both tests of them still passed. The dead group had rotated onto a fallback core, which moved the chain home for another reason, and the other test's latency bound was too loose. They now use another core, and require that no package goes to the dead group.
