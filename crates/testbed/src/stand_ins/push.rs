@@ -8,6 +8,7 @@ use coreguard_protocol::{
         EarlyShardHeader, MAX_GUARANTEE_LEN, MAX_JUSTIFICATION_LEN, MAX_SMALL_MESSAGE_LEN, kind,
     },
 };
+use coreguard_request::CallError;
 use tokio::time::{Instant, sleep};
 
 use super::{StandIn, StandIns, plan::SamplePackage, timing::Arrival};
@@ -28,8 +29,7 @@ impl StandIns {
         arrival: Arrival,
     ) -> Option<()> {
         let (package_id, core) = (package.planned.id, guarantee.core());
-        let refined_time = start_time + (package.planned.refine_ms * 1e3) as u64;
-        let get_time = |offset_us| refined_time.saturating_add_signed(offset_us);
+        let get_time = |offset_us| get_push_time(package, start_time, offset_us);
         let is_reachable = || self.is_reachable(sender.index) && self.is_reachable(assurer);
         let shard_index = self.layout.schedule.parameters().get_shard_index(core, assurer);
         let shard = self.plan.data[&package_id].get_shard(shard_index);
@@ -65,19 +65,9 @@ impl StandIns {
             Some(stream)
         };
         let early_stream: Option<Stream> = send_early.await;
-        let end_time = get_time(arrival.end_us);
-        sleep(get_time_until(end_time)).await;
-        self.ledger.write().insert_guarantee(package_id, guarantee);
+        self.wait_for_push_time(package, guarantee, start_time, arrival).await;
         is_reachable().then_some(())?;
         self.add_to_counter("pushes_sent", 1);
-        self.add_to_counter(
-            "pushes_late",
-            (get_timestamp() > end_time + MAX_PUSH_LATENESS_US).into(),
-        );
-        // A fault's delay belongs to the validator that has it, and must not be copied to others.
-        let has_no_fault = |index| self.list_faults(index, 1.0).next().is_none();
-        let measurement = (has_no_fault(sender.index) && has_no_fault(assurer))
-            .then(|| self.measurements.register_push());
         let (stream_kind, messages) = match early_stream {
             Some(_) => (kind::PUSH_SHARD_EARLY, vec![justification, guarantee.encode()]),
             None => (
@@ -95,14 +85,53 @@ impl StandIns {
             stream.receive(MAX_SMALL_MESSAGE_LEN).await?;
             stream.receive_end().await
         };
-        let start = Instant::now();
-        self.complete_request(stream_kind, push).await?;
-        let round_trip_time =
-            self.layout.get_round_trip_time(&self.scenario, sender.index, assurer);
-        let reply_time = start.elapsed().saturating_sub(round_trip_time);
-        self.add_to_counter("pushes_assured", 1);
-        self.add_to_counter("pushes_assured_total_us", reply_time.as_micros() as u64);
-        // The receiver is gone once newer pushes have replaced this one.
-        measurement?.send(reply_time).ok()
+        self.measure_push(sender.index, assurer, stream_kind, 1, push).await
     }
+
+    /// Returns at the end of `arrival`, from which on the stand-ins know `guarantee`.
+    pub(super) async fn wait_for_push_time(
+        &self,
+        package: &SamplePackage,
+        guarantee: &VerifiedGuarantee,
+        start_time: Timestamp,
+        arrival: Arrival,
+    ) {
+        let end_time = get_push_time(package, start_time, arrival.end_us);
+        sleep(get_time_until(end_time)).await;
+        self.ledger.write().insert_guarantee(package.planned.id, guarantee);
+        let is_late = get_timestamp() > end_time + MAX_PUSH_LATENESS_US;
+        self.add_to_counter("pushes_late", is_late.into());
+    }
+
+    /// Awaits a `push` of `shard_count` shards, whose reply time stand-ins then copy.
+    pub(super) async fn measure_push<T>(
+        &self,
+        sender: ValIndex,
+        assurer: ValIndex,
+        stream_kind: u8,
+        shard_count: usize,
+        push: impl Future<Output = Result<T, impl Into<CallError>>>,
+    ) -> Option<T> {
+        let round_trip_time = self.layout.get_round_trip_time(&self.scenario, sender, assurer);
+        // A fault's delay belongs to the validator that has it, and must not be copied to others.
+        let has_no_fault = |index| self.list_faults(index, 1.0).next().is_none();
+        let measurement = (has_no_fault(sender) && has_no_fault(assurer))
+            .then(|| self.measurements.register_push(round_trip_time));
+        let start = Instant::now();
+        let reply = self.complete_request(stream_kind, push).await?;
+        let (reply_time, shard_count) =
+            (start.elapsed().saturating_sub(round_trip_time), shard_count as u64);
+        self.add_to_counter("pushes_assured", shard_count);
+        self.add_to_counter("pushes_assured_total_us", shard_count * reply_time.as_micros() as u64);
+        if let Some(measurement) = measurement {
+            // The receiver is gone once newer pushes have replaced this one.
+            let _ = measurement.send(reply_time);
+        }
+        Some(reply)
+    }
+}
+
+/// Returns the time `offset_us` after the nominal end of the refine that began at `start_time`.
+fn get_push_time(package: &SamplePackage, start_time: Timestamp, offset_us: i64) -> Timestamp {
+    (start_time + (package.planned.refine_ms * 1e3) as u64).saturating_add_signed(offset_us)
 }

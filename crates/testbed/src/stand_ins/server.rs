@@ -52,7 +52,7 @@ impl StandIns {
             stream.reset(Refusal::from(Reason::Overloaded).to_stream_code());
             return Ok(());
         }
-        stream.set_dormant(kind == kind::PUSH_SHARD_EARLY);
+        stream.set_dormant(matches!(kind, kind::PUSH_SHARD_EARLY | kind::RELAY_SHARDS));
         let (mut request, mut arrival_times) = (Vec::new(), Vec::new());
         while let Some(message) = stream.receive_optional(usize::MAX).await? {
             request.push(message);
@@ -68,6 +68,11 @@ impl StandIns {
             kind::PUSH_SHARD | kind::PUSH_SHARD_EARLY => {
                 self.answer_push(member, peer, &request, &arrival_times).await
             }
+            kind::PUSH_SHARDS => self.answer_batch(member, &request.concat()).await,
+            kind::RELAY_SHARDS => match self.relay_row(member, peer, &request, &mut stream).await {
+                Ok(()) => return Ok(()),
+                Err(error) => Err(error),
+            },
             _ => self.answer_request(member, kind, &request.concat()),
         };
         match reply.map_err(anyhow::Error::downcast::<Reason>) {
@@ -100,22 +105,36 @@ impl StandIns {
         };
         let [bundle_shard, segment_shards, justification] = <&[Bytes; 3]>::try_from(parts)?.clone();
         let guarantee = VerifiedGuarantee::decode_trusted(guarantee)?;
-        let payload_hash = guarantee.report().results[0].payload_hash.0;
-        let package_id = *self.plan.sampled_ids.get(&payload_hash).context("unknown payload")?;
+        let package_id = self.find_sampled_id(&guarantee)?;
         self.measure_arrival(package_id, sender, member.index, early_times);
-        self.add_to_counter("pushes_received", 1);
-        {
-            let shard = Shard { bundle_shard, segment_shards, justification };
-            let mut ledger = self.ledger.write();
-            ledger.insert_guarantee(package_id, &guarantee);
-            ledger.insert_shard(&guarantee, self.get_shard_index(member, &guarantee), shard);
-        }
+        let shard = Shard { bundle_shard, segment_shards, justification };
+        self.store_shard(package_id, &guarantee, member.index, shard);
         self.measurements.wait_for_reply_time(Instant::now()).await;
-        Ok(vec![self.sign_assurance(member, &guarantee)])
+        Ok(vec![encode(&self.sign_assurance(member, &guarantee))])
+    }
+
+    /// Returns the ID of the real builder's package that `guarantee` reports on.
+    pub(super) fn find_sampled_id(&self, guarantee: &VerifiedGuarantee) -> anyhow::Result<u32> {
+        let payload_hash = guarantee.report().results[0].payload_hash.0;
+        self.plan.sampled_ids.get(&payload_hash).copied().context("unknown payload")
+    }
+
+    pub(super) fn store_shard(
+        &self,
+        package_id: u32,
+        guarantee: &VerifiedGuarantee,
+        holder: ValIndex,
+        shard: Shard,
+    ) {
+        self.add_to_counter("pushes_received", 1);
+        let shard_index = self.get_shard_index(&self.members[&holder], guarantee);
+        let mut ledger = self.ledger.write();
+        ledger.insert_guarantee(package_id, guarantee);
+        ledger.insert_shard(guarantee, shard_index, shard);
     }
 
     /// Skips a package that waited for a rotation, because the plan delays the stand-ins' own.
-    fn measure_arrival(
+    pub(super) fn measure_arrival(
         &self,
         package_id: u32,
         sender: PeerId,
@@ -158,8 +177,6 @@ impl StandIns {
                 vec![encode(&NetworkTime { time_ms, floor_ms: time_ms })]
             }
             kind::GET_RETENTION_TIME => vec![encode(&Some(get_timestamp() / 1_000))],
-            // Stand-ins neither vote nor rebuild packages, so a sample has no ledger or repairer.
-            kind::LEDGER | kind::REPAIR_SHARDS => bail!(Reason::Unsupported),
             kind::GET_PROCESS_INFO => {
                 vec![encode(&ProcessInfo { uptime_ms: 0, version: "stand-in".into() })]
             }
@@ -199,7 +216,7 @@ impl StandIns {
             kind::GET_REPAIR_STATUS => vec![encode(&RepairStatus::default())],
             kind::GET_ASSURANCE => {
                 let guarantee = self.find_held_guarantee(member, decode(message)?)?;
-                vec![self.sign_assurance(member, &guarantee)]
+                vec![encode(&self.sign_assurance(member, &guarantee))]
             }
             kind::CHECK_SHARDS => {
                 let is_held = |position: ListPosition| {
@@ -237,10 +254,12 @@ impl StandIns {
             // A stand-in has no pool, and keeps no roots of expired packages.
             kind::QUERY_TICKET | kind::FIND_EXPIRED_ROOTS => Err(Reason::NotFound)?,
             kind::FETCH_TICKETS => vec![encode(&self.list_missing_tickets(&decode(message)?))],
-            kind::RELAY_SHARDS | kind::PUSH_SHARDS => {
-                bail!("a sample cannot emulate the relays of small shards")
+            // Stand-ins do not vote, rebuild packages or queue them. Validators send such requests in
+            // the background, at random times, and tolerate a peer that lacks a stream kind.
+            _ => {
+                self.add_to_counter("requests_unsupported", 1);
+                bail!(Reason::Unsupported)
             }
-            _ => bail!("the stream kind is not implemented"),
         })
     }
 
@@ -248,8 +267,12 @@ impl StandIns {
         self.layout.schedule.parameters().get_shard_index(guarantee.core(), member.index)
     }
 
-    fn sign_assurance(&self, member: &StandIn, guarantee: &VerifiedGuarantee) -> Bytes {
-        encode(&Assurance::sign(self.layout.network(), guarantee, member.index, &member.key))
+    pub(super) fn sign_assurance(
+        &self,
+        member: &StandIn,
+        guarantee: &VerifiedGuarantee,
+    ) -> Assurance {
+        Assurance::sign(self.layout.network(), guarantee, member.index, &member.key)
     }
 
     fn find_shard(&self, request: ShardRequest) -> Result<Shard, Reason> {

@@ -38,8 +38,9 @@ pub(super) type PackageKey = (usize, Timestamp, u32);
 #[derive(Default)]
 pub(super) struct Measurements {
     arrivals: Mutex<BTreeMap<PackageKey, Arrivals>>,
-    /// Newest push first. Some are still unanswered.
-    reply_times: Mutex<VecDeque<Shared<oneshot::Receiver<Duration>>>>,
+    /// Newest push first, each with the time at which an immediate reply would arrive. Some are
+    /// still unanswered.
+    reply_times: Mutex<VecDeque<(Instant, Shared<oneshot::Receiver<Duration>>)>>,
 }
 
 impl Measurements {
@@ -70,18 +71,26 @@ impl Measurements {
         1.0 - lost_count as f64 / packages.len().max(1) as f64
     }
 
-    /// Registers a push to a real validator that starts now. Its reply time goes to the result.
-    pub fn register_push(&self) -> oneshot::Sender<Duration> {
-        let (sender, receiver) = oneshot::channel();
+    /// Registers a push to a real validator that starts now. Its reply time, less `round_trip_time`,
+    /// goes to the result.
+    pub fn register_push(&self, round_trip_time: Duration) -> oneshot::Sender<Duration> {
+        let ((sender, receiver), now) = (oneshot::channel(), Instant::now());
         let mut reply_times = self.reply_times.lock();
-        reply_times.push_front(receiver.shared());
-        reply_times.truncate(REPLAYED_PUSH_COUNT);
+        reply_times.push_front((now + round_trip_time, receiver.shared()));
+        let in_transit_count = reply_times.iter().filter(|(due_time, _)| *due_time > now).count();
+        reply_times.truncate(in_transit_count + REPLAYED_PUSH_COUNT);
         sender
     }
 
     /// Waits, from `arrival`, as long as a real validator takes for a push of about the same time.
+    ///
+    /// It copies only a push that started a round trip before `arrival`. The reply time of a later
+    /// one would become known after the wait has to end.
     pub async fn wait_for_reply_time(&self, arrival: Instant) {
-        let push = self.reply_times.lock().iter().choose(&mut rand::rng()).cloned();
+        let push = (self.reply_times.lock().iter())
+            .filter(|(due_time, _)| *due_time <= arrival)
+            .choose(&mut rand::rng())
+            .map(|(_, push)| push.clone());
         if let Some(push) = push
             && let Ok(reply_time) = push.await
         {
@@ -122,12 +131,23 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_reply_waits_for_a_real_validator_that_has_not_answered_yet() {
         let (measurements, arrival) = (Measurements::default(), Instant::now());
-        let sender = measurements.register_push();
+        let sender = measurements.register_push(Duration::ZERO);
         let answer_push = async {
             tokio::time::sleep(SECOND).await;
             sender.send(SECOND * 2).unwrap();
         };
         tokio::join!(measurements.wait_for_reply_time(arrival), answer_push);
         assert_eq!(arrival.elapsed(), SECOND * 2);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_reply_does_not_wait_for_the_round_trip_of_a_later_push() {
+        let (measurements, reply_time) = (Measurements::default(), SECOND / 10);
+        measurements.register_push(Duration::ZERO).send(reply_time).unwrap();
+        let _in_transit =
+            [(); 2 * REPLAYED_PUSH_COUNT].map(|()| measurements.register_push(SECOND));
+        let arrival = Instant::now();
+        tokio::time::timeout(SECOND, measurements.wait_for_reply_time(arrival)).await.unwrap();
+        assert_eq!(arrival.elapsed(), reply_time);
     }
 }

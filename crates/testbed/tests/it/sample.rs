@@ -82,6 +82,24 @@ fn sample_exchanges_segment_shards_with_stand_ins() -> anyhow::Result<()> {
 }
 
 #[test]
+fn sample_relays_small_shards() -> anyhow::Result<()> {
+    // 300 validators are the fewest that use relays. The first of each row relays in epoch 0.
+    let scenario = (SCENARIO.replace("validators = 24", "validators = 300"))
+        .replace("count = 8", "count = 100")
+        .replace("slot_ms = 1000", "slot_ms = 2000")
+        .replace("rotation_slots = 4", "rotation_slots = 7")
+        .replace("imports = 140\nexports = 70", "imports = 2\nexports = 2");
+    let (exit_code, text, report) = run_sample(&scenario, "4")?;
+    assert_eq!(exit_code, Some(0), "{text}");
+    assert_eq!(report["classes"][0]["available_count"], 4 * 6, "{text}");
+    for name in ["rows_relayed", "rows_assured", "batches_received", "pushes_assured"] {
+        let count = report["counters"][format!("stand_ins.{name}")].as_u64();
+        assert!(count > Some(0), "{name} is zero: {text}");
+    }
+    Ok(())
+}
+
+#[test]
 fn stand_ins_answer_clients_that_dial_crashed_validators() -> anyhow::Result<()> {
     let fault = "[[faults]]\nkind = 'crash'\nslots = [0.5, 6]\npick = 'random'\ncount = 4";
     let (exit_code, text, _) = run_sample(&format!("{SCENARIO}{fault}"), "1")?;
