@@ -24,7 +24,22 @@ a third of its class for a few slots.
 
 **Code.** Stand-ins use the node's endpoint, message types, signatures, ticket `Forwarder` and, for whole segments,
 `Recovery`. They restate the message order of CE 204 in `push_shard` and `answer_push`, so a change to that stream
-must change both. A stream kind that they lack ends the run.
+must change both.
+
+**Wrong guess: that a stream kind which stand-ins lack should end the run.** A validator's monitor asks random peers for
+their queue (CE 242) at a random time, so a test that had passed dozens of times failed in CI. Each new background request
+would have done the same. Stand-ins now answer `Unsupported`, which validators tolerate from older releases, and count it.
+
+**Reply times.** A stand-in copied the reply time of a recent push to a real validator, and awaited that push if it was
+still in flight. The result arrives a round trip after the push starts, so the stand-in waited for that round trip too. It
+now copies only pushes that started a round trip ago. Copying only finished pushes was rejected, because a stalled real
+validator would then not slow the stand-ins. This correction is no gain: apply it to both commits of a comparison.
+
+**Relays.** A stand-in relay forwards on a fixed grid of `relay_interval`, because a real one is always busy at these loads.
+It sends real batches to the real members of its row, and answers for the others after their round trip and a copied reply
+time. A real relay gets whole rows from stand-in guarantors. Running the node's `Relay` in stand-ins was rejected, since
+stand-ins have no connections to each other. The plan keeps the shards of a whole row only where its relay is real: all
+nine rows of three groups would take about 3.6 GB in `cadence-sample.toml` (computed).
 
 ## The sample beside 128 machines
 `runs-up-to-6912f48.md` has the table, from `d275d16`, whose order of transfer, refine, encoding and scatter is that of the

@@ -100,11 +100,11 @@ impl CpuPlan {
         (self.cpus.len() / self.validator_count).clamp(1, self.cap.unwrap_or(usize::MAX))
     }
 
-    /// Returns a time in which a full mesh of `total_count` validators forms.
+    /// Returns a time in which a full mesh of `total_count` validators forms, stand-ins included.
     pub fn estimate_startup(&self, total_count: usize) -> Duration {
         let connections_per_cpu = self.validator_count * total_count / 2 / self.cpus.len();
         MIN_STARTUP
-            + STARTUP_PER_PROCESS * self.validator_count as u32
+            + STARTUP_PER_PROCESS * total_count as u32
             + STARTUP_CPU_PER_CONNECTION * connections_per_cpu as u32
     }
 

@@ -2,8 +2,9 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 
+use coreguard_coding::SEGMENT_LEN;
 use coreguard_node::Rows;
-use coreguard_protocol::{ChainView, CoreIndex, Hash, ValIndex};
+use coreguard_protocol::{ChainView, CoreBudget, CoreIndex, Cost, Hash, SLOT_COST, ValIndex};
 use jam_std_common::{GUARANTEE_MIN_SIGNATURES, hash_raw, max_import_footprint_in_bundle};
 use rand::seq::SliceRandom;
 use rayon::prelude::*;
@@ -18,9 +19,6 @@ use crate::{
     scenario::{FaultKind, ImportPick, Scenario},
     workload::{GIVE_UP_SLOTS, PlannedPackage, Workload, clip_input_len, list_exporters},
 };
-
-/// The sustained rate of the node's admission, which real assurers may enforce on guarantees.
-const ADMISSIONS_PER_SLOT: usize = 2;
 
 /// Every package of a sampled run. It does not depend on the run's start time.
 pub struct SamplePlan {
@@ -61,13 +59,13 @@ impl SamplePlan {
         workload: &Workload,
     ) -> Result<Self, NotRunnable> {
         check_support(scenario)?;
-        let mut admission_counts = HashMap::new();
+        let mut admitted_costs = HashMap::new();
         let mut packages: Vec<_> = (workload.packages().iter())
             .map(|planned| SamplePackage {
                 planned: planned.clone(),
                 class: layout.rollups[planned.rollup].class,
                 core: layout.rollups[planned.rollup].core,
-                origin: find_origin(layout, planned, &mut admission_counts),
+                origin: find_origin(layout, planned, &mut admitted_costs),
                 source_ids: Vec::new(),
                 import_count: 0,
             })
@@ -113,9 +111,13 @@ impl SamplePlan {
 
 impl SamplePackage {
     pub fn get_bundle_len(&self) -> usize {
-        clip_input_len(self.planned.program, self.planned.input_len, self.import_count)
-            + self.import_count * max_import_footprint_in_bundle() as usize
+        get_bundle_len(&self.planned, self.import_count)
     }
+}
+
+fn get_bundle_len(planned: &PlannedPackage, import_count: usize) -> usize {
+    clip_input_len(planned.program, planned.input_len, import_count)
+        + import_count * max_import_footprint_in_bundle() as usize
 }
 
 /// Refuses a scenario that needs more of stand-ins than they do.
@@ -143,6 +145,11 @@ fn check_support(scenario: &Scenario) -> Result<(), NotRunnable> {
         if load.fallback_cores > 0 || !load.resend.is_empty() {
             return refuse("fallback_cores or resend, because stand-ins refine nothing");
         }
+        if load.is_chained && scenario.slots > scenario.cluster.rotation_slots.into() {
+            return refuse(
+                "import_parent across a rotation; set --slots to at most rotation_slots",
+            );
+        }
         if load.import_pick == ImportPick::Zipf {
             return refuse("import_pick = \"zipf\"");
         }
@@ -154,7 +161,7 @@ fn check_support(scenario: &Scenario) -> Result<(), NotRunnable> {
 fn find_origin(
     layout: &Layout,
     planned: &PlannedPackage,
-    admission_counts: &mut HashMap<(CoreIndex, u32), usize>,
+    admitted_costs: &mut HashMap<(CoreIndex, u32), Cost>,
 ) -> Origin {
     let core = layout.rollups[planned.rollup].core;
     for slot in planned.due_slot as u32..(planned.due_slot + GIVE_UP_SLOTS) as u32 {
@@ -169,12 +176,18 @@ fn find_origin(
                 && (layout.plan.get_injections(index.into()))
                     .all(|fault| fault.kind.is_reachable() || !fault.slots.contains(start_slot))
         });
-        let admission_count = admission_counts.entry((core, slot)).or_default();
+        let admitted_cost = admitted_costs.entry((core, slot)).or_default();
         if planned.defect.is_some() {
             break;
         }
-        if guarantors.len() >= GUARANTEE_MIN_SIGNATURES && *admission_count < ADMISSIONS_PER_SLOT {
-            *admission_count += 1;
+        // Real assurers enforce the core's budget on guarantees.
+        let budget = CoreBudget::find(&*layout.schedule, layout.timebase.first_slot + slot)
+            .expect("the run's schedule covers each slot in which a builder tries");
+        let data_len =
+            get_bundle_len(planned, planned.import_count) + planned.export_count * SEGMENT_LEN;
+        let cost = budget.get_cost(budget.get_charged_len(data_len, 0));
+        if guarantors.len() >= GUARANTEE_MIN_SIGNATURES && *admitted_cost + cost <= SLOT_COST {
+            *admitted_cost += cost;
             return Origin::StandIns { guarantors, start_slot };
         }
     }
@@ -197,6 +210,11 @@ fn draw_sources(scenario: &Scenario, layout: &Layout, packages: &mut [SamplePack
         let PlannedPackage { id, rollup, slot, import_count, import_age, source_count, .. } =
             package.planned;
         let load = scenario.rollups[package.class].get_load(slot.into());
+        if load.is_chained {
+            // The parent's guarantors are the child's, so they ask no other validator.
+            package.import_count = import_count;
+            return;
+        }
         let rollups = list_exporters(scenario, &layout.rollups, rollup, load);
         let mut rng = scenario.derive_rng(("sources", id));
         let mut slots: Vec<_> = exporters_by_slot.range(..slot).collect();

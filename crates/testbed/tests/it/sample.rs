@@ -83,7 +83,7 @@ fn sample_exchanges_segment_shards_with_stand_ins() -> anyhow::Result<()> {
 
 #[test]
 fn sample_relays_small_shards() -> anyhow::Result<()> {
-    // 300 validators are the fewest that use relays. The first of each row relays in epoch 0.
+    // 300 validators are the fewest that use relays. With this seed, a real one relays for a row.
     let scenario = (SCENARIO.replace("validators = 24", "validators = 300"))
         .replace("count = 8", "count = 100")
         .replace("slot_ms = 1000", "slot_ms = 2000")
