@@ -42,3 +42,20 @@ The changes were not measured one by one. On a host with a load average of 94 to
 
 ## Two tests that could not fail
 With the probes before a rotation disabled, both tests of them still passed. The dead group had rotated onto a fallback core, which moved the chain home for another reason, and the other test's latency bound was too loose. They now use another core, and require that no package goes to the dead group.
+
+## Measured
+Single runs with `--mtu 1452` on a tmpfs, on one **saturated** host of 32 CPUs. They show that the invariants hold, and say little about latency. `cadence.toml` ran without `final_p99_ms`, which the testbed lacked. Both scenarios failed their latency bounds and passed every invariant.
+
+| Scenario | Load average | Result |
+|---|---|---|
+| `cadence.toml` | 129 to 306 | 4,752 of 4,992 blocks were confirmed within five slots. In slots 0 to 8, 94% took at most 1 s, the medians were 472 to 607 ms, and each block took one package. From slot 9 on, every stage slowed, leads refused as `Overloaded`, and the chains fell behind until the end. A refine of 40 ms of CPU time took 150 to 310 ms throughout. |
+| `cadence-crash.toml`, which has no chain | 158 to 336 | 1,726 of 5,600 packages got a receipt, and almost none was on time even before the fault. |
+
+Neither has run on an idle host, so nothing shows yet that the host alone caused the slowdown. In virtual time, with 12 validators, a round trip of 100 ms, 100 ms of refine and a block every 250 ms, the tests bound each block's latency:
+
+| Case | Bound |
+|---|---|
+| No fault; a rotation; a rotation to a dead group | 0.7 s; 1 s; 1.2 s |
+| A killed lead; a killed group, with a fallback core | 2 s; 4 s |
+
+The last row is failover's timeouts, which still apply to each block that was in flight.
