@@ -37,6 +37,8 @@ const MAX_WINDOW_PACKETS: u64 = 10_240;
 const MARGIN_PACKETS: u64 = 2;
 /// The longest time that one batch occupies the path.
 const MAX_BATCH_DURATION: Duration = Duration::from_millis(8);
+/// More than a shard of the full network, whose loss the uplink answers.
+const HEAVY_LOSS_BYTES: u64 = 128 << 10;
 /// A shorter transmission may consist of acknowledgements, which the peer does not acknowledge.
 pub(crate) const MIN_DATA_BYTES: u64 = 1_000;
 /// If even the first packets of a burst are later than this, the path has become longer.
@@ -372,7 +374,15 @@ impl PathState {
                 Some(rate)
             }
             Some(Adjustment::Probe(rate)) => Some(rate),
-            None => self.rate,
+            // The last decrease may have come before the delivery rate was known. The window ignores
+            // the further loss of that flight, and its retransmissions would be lost again.
+            None => match self.window.get_peak_delivery_rate() {
+                Some(peak_rate) if round.lost_bytes > HEAVY_LOSS_BYTES && peak_rate < rate => {
+                    self.burst.has_congestion = true;
+                    Some(peak_rate)
+                }
+                _ => self.rate,
+            },
         };
         let peak_rate = self.window.get_peak_delivery_rate().unwrap_or_default();
         self.burst.peak_delivery_rate = self.burst.peak_delivery_rate.max(peak_rate);

@@ -157,6 +157,8 @@ impl Uplink {
         if (is_outsider || feedback.is_path_slow)
             && (feedback.lost_bytes > 0 || feedback.queue_delay > QUEUE_THRESHOLD)
         {
+            // Its earlier loss, from before it was known to be slow, is no evidence either.
+            self.lossy_connections.remove(&connection);
             return;
         }
         let due_at = now - feedback.queue_delay;

@@ -108,14 +108,8 @@ fn slow_readers_block_neither_repair_nor_another_reader() {
 
 #[test]
 fn slow_validators_do_not_block_the_imports_of_another() {
-    // The next test shows that the result depends on the seed.
-    assert!((1..=10).any(|seed| import_beside_slow_validators(seed).is_ok()));
-}
-
-#[test]
-#[should_panic(expected = "Elapsed")]
-fn slow_validators_do_not_block_imports_with_other_seeds() {
-    (1..=10).try_for_each(import_beside_slow_validators).unwrap();
+    let failing_seeds = (1..=10).filter(|&seed| import_beside_slow_validators(seed).is_err());
+    assert_eq!(Vec::from_iter(failing_seeds), [0; 0]);
 }
 
 fn import_beside_slow_validators(seed: u64) -> Result<(), Elapsed> {
