@@ -29,6 +29,7 @@
 
 mod absence;
 mod addresses;
+mod admission;
 mod audit;
 pub mod authority;
 mod builders;
@@ -59,6 +60,7 @@ mod status;
 mod submit;
 mod work;
 
+pub use admission::AdmissionStatus;
 pub use audit::Audit;
 pub use builders::Description;
 pub use client::{Client, ClientConfig, LOOPBACK_MBIT};

@@ -234,6 +234,7 @@ impl Server {
             GetProcessInfo: Anyone => self.serve_process_info,
             ListDisconnectedPeers: Anyone => peers.serve_disconnected_peers,
             GetCoreQueue: Anyone => guarantor.serve_queue,
+            GetBudgetUse: Anyone => guarantor.serve_budget_use,
             GetGuarantorLoad: Anyone => guarantor.serve_load,
             ExchangeAddresses: Anyone => addresses.handle_exchange,
             GetSchedule: Anyone => schedule.serve_schedule,

@@ -3,9 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
-use coreguard_client::{Client, NetworkStatus, RollupStatus, ValidatorStatus};
+use coreguard_client::{AdmissionStatus, Client, NetworkStatus, RollupStatus, ValidatorStatus};
 use coreguard_protocol::{
-    Group, MAX_CLOCK_SKEW, Parameters, ValIndex,
+    CoreBudget, Group, MAX_CLOCK_SKEW, Parameters, Public, ValIndex,
+    hex::parse_hex,
     messages::{CoreQueue, CustodyStatus, RepairBacklog},
 };
 use serde_json::Value;
@@ -25,6 +26,9 @@ pub struct Args {
     /// Also print this epoch's groups of guarantors, and batches for a rolling restart
     #[arg(long)]
     groups: bool,
+    /// Also print the limits of the rollup with this public key, and their use
+    #[arg(long, value_name = "KEY", value_parser = parse_hex::<Public>)]
+    builder: Option<Public>,
 }
 
 pub async fn run(args: Args) -> Result<Report> {
@@ -62,7 +66,8 @@ pub async fn run(args: Args) -> Result<Report> {
                     status.and_then(|status| status.custody).is_some_and(is_selected)
                 })
             };
-            let report = Report::default()
+            let budget = CoreBudget::new(parameters, status.epoch.roster());
+            let mut report = Report::default()
                 .with_hex("network_id", &client.network().id())
                 .with("slot", status.slot)
                 .with("epoch", parameters.get_epoch_index(status.slot))
@@ -100,6 +105,8 @@ pub async fn run(args: Args) -> Result<Report> {
                 .with("versions", group_by_version(&status))
                 .with("rollups", describe_rollups(parameters, &rollups, false))
                 .with("pending_rollups", describe_rollups(parameters, &rollups, true))
+                .with("packages_per_slot", budget.packages_per_slot)
+                .with("bytes_per_slot", budget.bytes_per_slot)
                 .with("cores_without_pair", status.get_cores_without_pair())
                 .with("overloaded_cores", describe_queues(&client.fetch_core_queues(&status).await))
                 .with("next_rotation_slot", next_rotation_slot)
@@ -113,6 +120,11 @@ pub async fn run(args: Args) -> Result<Report> {
                 .with("missing_shard_count", backlog.missing_shard_count)
                 .with("missing_bytes", backlog.missing_bytes)
                 .with("repair_remaining_secs", backlog.remaining_time.map(|time| time.as_secs()));
+            if let Some(builder) = args.builder {
+                let statuses = client.fetch_admission(builder).await?;
+                report = report
+                    .with("admission", Value::from_iter(statuses.iter().map(describe_admission)));
+            }
             if !args.groups {
                 return Ok(report);
             }
@@ -164,6 +176,18 @@ fn describe_rollups(parameters: &Parameters, rollups: &[RollupStatus], is_pendin
         .filter(|rollup| rollup.start_epoch.is_some() == is_pending)
         .map(describe_rollup)
         .collect()
+}
+
+fn describe_admission(AdmissionStatus { core, quota, recent_use, .. }: &AdmissionStatus) -> Value {
+    Report::default()
+        .with("core", *core)
+        .with("quota_packages_per_slot", quota.packages_per_slot.map(u32::from))
+        .with("quota_bytes_per_slot", quota.bytes_per_slot.map(u32::from))
+        .with("builder_package_count", recent_use.map(|used| used.builder_package_count))
+        .with("builder_bytes", recent_use.map(|used| used.builder_bytes))
+        .with("core_package_count", recent_use.map(|used| used.core_package_count))
+        .with("core_bytes", recent_use.map(|used| used.core_bytes))
+        .into_json()
 }
 
 /// Describes the cores that have a waiting package, or have had a refusal or a cancellation. One

@@ -116,7 +116,10 @@ async fn submit_package(args: Args) -> Result<(Report, Journal)> {
         let journal = open_journal(&args, client, &work, &key)?;
         let receipt = match submit_work(&args, client, &work, &key, &journal).await {
             Ok(receipt) => receipt,
-            Err(error) => return Err(handle_failure(error, journal)),
+            Err(error) => {
+                print_limits(client, &key, args.core, &error).await;
+                return Err(handle_failure(error, journal));
+            }
         };
         let elapsed_ms = start_time.elapsed().as_millis() as u64;
         write_output(&args.receipt, &receipt.to_receipt().to_bytes())
@@ -134,6 +137,19 @@ async fn submit_package(args: Args) -> Result<(Report, Journal)> {
         Ok((report.with("elapsed_ms", elapsed_ms), journal))
     };
     args.network.run_with_link_rate(args.link_mbit, task).await
+}
+
+/// Prints the limits of `key` on `core` and their use, if one of them may have caused `error`.
+async fn print_limits(client: &Client, key: &SigningKey, core: CoreIndex, error: &SubmitError) {
+    let refusal = error.get_refusal();
+    if refusal
+        .is_some_and(|refusal| matches!(refusal.reason, Reason::RateLimited | Reason::Oversize))
+    {
+        let statuses = client.fetch_admission(key.public()).await.unwrap_or_default();
+        if let Some(status) = statuses.iter().find(|status| status.core == core) {
+            print_progress(format_args!("{status}"));
+        }
+    }
 }
 
 fn check_output_paths(args: &Args) -> Result<()> {

@@ -129,6 +129,18 @@ fn network_from_keygen_accepts_a_new_rollup_and_a_new_validator() {
     workspace.generate_file("file", 1_000);
     let submit = "submit --network network.json --key builder.key --file file --receipt receipt";
     wait_until(|| workspace.run_command(&format!("{submit} --core 1")).status.success());
+    workspace.generate_file("long", 60_000);
+    let refused =
+        workspace.run_command(&format!("{} --core 1", submit.replace("file file", "file long")));
+    let log = String::from_utf8_lossy(&refused.stderr);
+    assert!(
+        log.contains("core 1 admits 48 packages") && log.contains("any packages and 100000 bytes"),
+        "{log}"
+    );
+    let builder = desired_state.split("builder = \"").nth(1).unwrap().split('"').next().unwrap();
+    let status = workspace.run_json(&format!("status --network network.json --builder {builder}"));
+    assert_eq!(status["packages_per_slot"], 48);
+    assert_eq!(status["admission"][0]["quota_bytes_per_slot"], 100_000);
     // The first record lacks the rollup, so this needs the later one that the receipt embeds.
     workspace.run_json("verify --network network.json receipt --file file");
     assert!(authority.stop(Signal::TERM));

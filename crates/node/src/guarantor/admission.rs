@@ -440,6 +440,6 @@ fn find_report_cost(
 }
 
 /// Returns a bound on the bytes that are erasure-coded for `package`.
-fn get_data_len(package: &Package) -> usize {
+pub fn get_data_len(package: &Package) -> usize {
     package.max_bundle_len() + package.export_count() * SEGMENT_LEN
 }

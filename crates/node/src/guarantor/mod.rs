@@ -37,7 +37,7 @@ use coreguard_protocol::{
 };
 use coreguard_recovery::Recovery;
 use coreguard_refine::Refiner;
-use coreguard_request::methods::{GetCoreQueue, GetGuarantorLoad};
+use coreguard_request::methods::{GetBudgetUse, GetCoreQueue, GetGuarantorLoad};
 
 use self::{
     admission::{Admission, Origin},
@@ -152,6 +152,15 @@ impl Guarantor {
     pub async fn serve_queue(&self, mut call: Call<'_, GetCoreQueue>) -> Result<(), RequestError> {
         let core = call.receive().await?;
         call.reply(&self.list_core_queues().remove(&core).unwrap_or_default()).await
+    }
+
+    /// Serves CE 255.
+    pub async fn serve_budget_use(
+        &self,
+        mut call: Call<'_, GetBudgetUse>,
+    ) -> Result<(), RequestError> {
+        let account = call.receive().await?;
+        call.reply(&self.jobs.measure_use(self.chain.parameters(), account)).await
     }
 
     /// Serves CE 250.

@@ -3,8 +3,8 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use coreguard_protocol::{
-    PeerId, Public, Reason, Refusal, Slot, ValIndex, WorkPackageHash,
-    messages::{GuarantorLoad, Stage},
+    Parameters, PeerId, Public, Reason, Refusal, Slot, ValIndex, WorkPackageHash,
+    messages::{BudgetUse, GuarantorLoad, Stage},
 };
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
@@ -13,7 +13,7 @@ use tokio::{
     time::{Instant, timeout},
 };
 
-use super::{handle::Job, job::JobState};
+use super::{admission::get_data_len, handle::Job, job::JobState, scheduler::AccountKey};
 use crate::{Timeline, timing::JOB_ARRIVAL_TIMEOUT};
 
 /// Jobs by package and guarantee slot. The admission rate and their deadlines bound their number.
@@ -118,6 +118,29 @@ impl JobTable {
     pub fn list_timelines(&self) -> Vec<Timeline> {
         let (now, jobs) = (Instant::now(), self.jobs.lock());
         jobs.values().filter(|job| job.deadline > now).map(|job| job.get_timeline()).collect()
+    }
+
+    /// Counts the jobs of the core of `account` that are younger than one slot.
+    pub fn measure_use(&self, parameters: &Parameters, account: AccountKey) -> BudgetUse {
+        let (mut total, jobs) = (BudgetUse::default(), self.jobs.lock());
+        let is_counted = |job: &&Arc<Job>| {
+            job.core == account.0 && !job.is_repeated && job.get_age() < parameters.slot_duration()
+        };
+        for job in jobs.values().filter(is_counted) {
+            let (budget, data_len) =
+                (job.assignment.get_budget(parameters), get_data_len(&job.package));
+            let charged_len = job.read(|state| match state.guarantee() {
+                Some(guarantee) => budget.measure_report(guarantee.report()),
+                None => budget.get_charged_len(data_len, 0),
+            });
+            total.core_package_count += 1;
+            total.core_bytes += charged_len as u64;
+            if job.claim.account == account {
+                total.builder_package_count += 1;
+                total.builder_bytes += data_len as u64;
+            }
+        }
+        total
     }
 
     /// Counts the unsigned jobs, and the CPU time of other builders' jobs younger than `max_age`.

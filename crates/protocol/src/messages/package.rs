@@ -195,6 +195,19 @@ pub struct GuarantorLoad {
     pub recent_compute_ms: u32,
 }
 
+/// What one guarantor has admitted for one core during the last slot's duration.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
+pub struct BudgetUse {
+    /// The packages of all builders.
+    pub core_package_count: u32,
+    /// Their length, as the core's `bytes_per_slot` counts it.
+    pub core_bytes: u64,
+    /// The packages of the requested builder.
+    pub builder_package_count: u32,
+    /// The length of their bundles and exports, as its quota counts it.
+    pub builder_bytes: u64,
+}
+
 /// One core's packages at one guarantor. The last three fields count from the validator's start.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
 pub struct CoreQueue {

@@ -94,6 +94,33 @@ fn bytes_per_slot_limits_large_packages_below_the_package_rate() {
 }
 
 #[test]
+fn builder_sees_its_quota_and_its_part_of_the_use() {
+    let quota = Quota { packages_per_slot: NonZeroU32::new(1), bytes_per_slot: None };
+    run_with_second_builder(quota, async |cluster, builder| {
+        let package = builder.prepare(cluster, 50_000, Duration::ZERO);
+        certify(cluster, &package).await;
+        certify_small(cluster, 0).await;
+        let fetch_status = async || {
+            let statuses = builder.client.fetch_admission(builder.key.public()).await.unwrap();
+            assert_eq!(statuses.len(), 1);
+            statuses[0]
+        };
+        let status = fetch_status().await;
+        assert_eq!((status.core, status.quota, status.budget.packages_per_slot), (0, quota, 2));
+        let used = status.recent_use.unwrap();
+        assert_eq!((used.builder_package_count, used.core_package_count), (1, 2));
+        assert!(
+            (62_312..63_000).contains(&used.builder_bytes) && used.core_bytes > 90_000,
+            "{used:?}"
+        );
+        sleep(SLOT).await;
+        assert_eq!(fetch_status().await.recent_use, Some(Default::default()));
+        cluster.kill(cluster.get_guarantors(0));
+        assert_eq!(fetch_status().await.recent_use, None);
+    });
+}
+
+#[test]
 fn restarted_group_keeps_the_rate_for_the_rest_of_its_rotation() {
     run_with_rate(48, async |cluster, builder| {
         offer_until(cluster, builder, (24, 1_000), ROTATION_SLOTS + 3).await;

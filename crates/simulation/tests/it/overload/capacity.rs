@@ -1,6 +1,6 @@
 //! Cores with several builders: a group signs no more than assurers accept, and reserves first packages.
 
-use coreguard_protocol::{CORE_BUILDER_CAPACITY, Slot};
+use coreguard_protocol::{CORE_BUILDER_CAPACITY, DEFAULT_PACKAGES_PER_SLOT, Slot};
 
 use super::*;
 
@@ -9,6 +9,14 @@ const GROUP_QUOTA: usize = 6 * ROTATION_SLOTS as usize + 24;
 
 /// Runs `scenario` from the start of an epoch in which core 0 accepts only `builder_count` new builders.
 fn run_with_builders(builder_count: u32, scenario: impl AsyncFnOnce(&mut Cluster, &[Builder])) {
+    run_with_rate(2, builder_count, scenario);
+}
+
+fn run_with_rate(
+    packages_per_slot: u32,
+    builder_count: u32,
+    scenario: impl AsyncFnOnce(&mut Cluster, &[Builder]),
+) {
     let mut config = ClusterConfig { epoch_count: 1, ..build_config() };
     config.parameters.epoch_slots = 2 * ROTATION_SLOTS;
     run_with(config, async |cluster| {
@@ -19,6 +27,7 @@ fn run_with_builders(builder_count: u32, scenario: impl AsyncFnOnce(&mut Cluster
             |builder: &Builder| BuilderAuthorizer { core: 0, builder: builder.key.public() }.hash();
         cluster.append_record(10, |roster| {
             roster.authorizers[0] = builders.iter().map(get_hash).collect();
+            roster.set_packages_per_slot(packages_per_slot);
         });
         cluster.publish_schedule().await;
         cluster.wait_for_rotation().await;
@@ -137,8 +146,8 @@ fn consecutive_delayed_packages_are_admitted_during_a_flood() {
 }
 
 /// Submits packages of `package_count` earlier anchor slots in the first slot of a rotation.
-fn check_late_packages(package_count: usize, interval_slots: Slot) {
-    run_with_builders(CORE_BUILDER_CAPACITY as u32, async |cluster, builders| {
+fn check_late_packages(packages_per_slot: u32, package_count: usize, interval_slots: Slot) {
+    run_with_rate(packages_per_slot, CORE_BUILDER_CAPACITY as u32, async |cluster, builders| {
         let (builder, mut packages) = (&builders[0], Vec::new());
         for _ in 0..package_count {
             cluster.wait_slots(interval_slots).await;
@@ -155,13 +164,18 @@ fn check_late_packages(package_count: usize, interval_slots: Slot) {
 
 #[test]
 fn four_late_packages_are_admitted_in_the_first_slot_of_a_rotation() {
-    check_late_packages(4, 2);
+    check_late_packages(2, 4, 2);
 }
 
 #[test]
 #[should_panic(expected = "RateLimited")]
 fn five_late_packages_are_admitted_in_the_first_slot_of_a_rotation() {
-    check_late_packages(5, 1);
+    check_late_packages(2, 5, 1);
+}
+
+#[test]
+fn new_network_admits_a_late_package_of_every_slot_of_the_last_rotation() {
+    check_late_packages(DEFAULT_PACKAGES_PER_SLOT, ROTATION_SLOTS as usize - 1, 1);
 }
 
 #[test]

@@ -84,6 +84,7 @@ impl Target {
             kind::FINISH_HANDOVER => ([0_u8; 32], 0_u32).encode(),
             kind::EXCHANGE_ADDRESSES => (None::<()>, Some([0_u8; 32])).encode(),
             kind::GET_CORE_QUEUE => core.encode(),
+            kind::GET_BUDGET_USE => (core, [0_u8; 32]).encode(),
             kind::GET_GUARANTOR_LOAD => vec![0; 32],
             kind::GET_LOTTERY_STATUS => None::<u32>.encode(),
             kind::GET_SCHEDULE | kind::GET_PROPOSAL => 0_u32.encode(),

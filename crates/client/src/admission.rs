@@ -1,0 +1,79 @@
+//! What a builder may submit to a core, and how much of that it uses.
+
+use std::fmt;
+
+use coreguard_protocol::{CoreBudget, CoreIndex, Public, Quota, messages::BudgetUse};
+use coreguard_refine::BuilderAuthorizer;
+use coreguard_request::methods::GetBudgetUse;
+use futures::future::join_all;
+
+use crate::{Client, Error};
+
+/// The limits of one builder on one core in the current epoch, and their use.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct AdmissionStatus {
+    /// The core.
+    pub core: CoreIndex,
+    /// What the core admits from all its builders.
+    pub budget: CoreBudget,
+    /// The builder's own limits.
+    pub quota: Quota,
+    /// The answer of the current guarantor that has admitted most, unverified. It is `None` if none
+    /// of them answers.
+    pub recent_use: Option<BudgetUse>,
+}
+
+impl Client {
+    /// Returns the status of `builder` on each core that accepts it.
+    pub async fn fetch_admission(&self, builder: Public) -> Result<Vec<AdmissionStatus>, Error> {
+        let (epoch, slot) = (&self.fetch_latest_epoch().await?, self.get_current_slot());
+        let budget = CoreBudget::new(self.parameters(), epoch.roster());
+        let authorized = (0..self.parameters().core_count())
+            .map(|core| (core, BuilderAuthorizer { core, builder }.hash()))
+            .filter(|&(core, hash)| {
+                epoch.roster().iterate_authorizers(core).any(|other| other == hash)
+            });
+        let fetch_status = async |(core, hash)| {
+            let (request, group) = ((core, builder), epoch.get_guarantors(core, slot));
+            let requests = (group.into_iter().flatten()).map(|index| {
+                self.call::<GetBudgetUse>(epoch.get_validator(index).to_peer(), &request)
+            });
+            let answers = join_all(requests).await.into_iter().flatten();
+            let recent_use = answers.max_by_key(|answer| answer.core_package_count);
+            AdmissionStatus {
+                core,
+                budget,
+                quota: epoch.roster().get_quota(core, hash),
+                recent_use,
+            }
+        };
+        Ok(join_all(authorized.map(fetch_status)).await)
+    }
+}
+
+impl fmt::Display for AdmissionStatus {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (core, CoreBudget { packages_per_slot, bytes_per_slot, .. }) = (self.core, self.budget);
+        write!(
+            formatter,
+            "core {core} admits {packages_per_slot} packages and {bytes_per_slot} bytes per slot"
+        )?;
+        if self.quota != Quota::default() {
+            let [packages, bytes] = [self.quota.packages_per_slot, self.quota.bytes_per_slot]
+                .map(|limit| limit.map_or("any".into(), |limit| limit.to_string()));
+            write!(
+                formatter,
+                ", and the builder's quota is {packages} packages and {bytes} bytes"
+            )?;
+        }
+        let Some(used) = self.recent_use else { return Ok(()) };
+        write!(
+            formatter,
+            "; in the last slot, the core used {} packages and {} bytes, and the builder {} packages and {} bytes",
+            used.core_package_count,
+            used.core_bytes,
+            used.builder_package_count,
+            used.builder_bytes
+        )
+    }
+}
