@@ -1,6 +1,11 @@
 //! What a node takes from its host. Tests replace or wrap each part.
 
-use std::{io, net::SocketAddr, sync::Arc};
+use std::{
+    io,
+    net::SocketAddr,
+    sync::Arc,
+    task::{Context, Poll},
+};
 
 use coreguard_ledger::{Entry, FinalBlock, Permission};
 use coreguard_network::{bind_socket, bind_wildcard_socket, quinn::AsyncUdpSocket};
@@ -24,8 +29,16 @@ pub struct Environment {
     /// Observes or alters outgoing messages.
     #[cfg(feature = "fault-injection")]
     pub interceptor: Option<Arc<dyn coreguard_network::Interceptor>>,
+    /// Delays the node's tasks, as a busy CPU would.
+    pub task_gate: Option<Arc<dyn TaskGate>>,
     /// Observes the ledger.
     pub ledger_probe: Option<Arc<dyn LedgerProbe>>,
+}
+
+/// Lets a simulation decide when a node has a CPU.
+pub trait TaskGate: Send + Sync {
+    /// Called before each poll of a task, which happens only once this is ready.
+    fn poll_ready(&self, context: &mut Context) -> Poll<()>;
 }
 
 /// Lets a test check the ledger's invariants.
@@ -55,6 +68,7 @@ impl Environment {
             refiner: Arc::new(BuiltinRefiner),
             #[cfg(feature = "fault-injection")]
             interceptor: None,
+            task_gate: None,
             ledger_probe: None,
         }
     }

@@ -49,7 +49,7 @@ pub use chain::RosterConnections;
 pub use config::{Config, ConfigError, ImportPath, RpcSettings, Settings, ShardRelay};
 #[doc(hidden)]
 pub use distribution::{Rows, is_relayed};
-pub use environment::{Environment, LedgerProbe};
+pub use environment::{Environment, LedgerProbe, TaskGate};
 pub use events::{CpuTimes, Event, Milestone, Timeline};
 pub use ledger::{EventStore, Gap, LedgerStatus};
 pub use node::{Node, StartError, Status};

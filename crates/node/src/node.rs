@@ -161,7 +161,8 @@ impl Node {
         };
         let endpoint = Endpoint::new(endpoint_config, socket)?;
 
-        let (settings, supervisor) = (Arc::new(settings), Supervisor::default());
+        let (settings, supervisor) =
+            (Arc::new(settings), Supervisor::with_gate(environment.task_gate.clone()));
         let (load, events) = (Arc::new(LoadMonitor::new(chain.parameters())), EventSender::new());
         supervisor.spawn_service("load monitor", {
             let load = load.clone();

@@ -1,10 +1,12 @@
 //! Runs a node's tasks. A task that panics, or a service that returns, stops the whole node.
 
-use std::{any::Any, panic::AssertUnwindSafe, sync::Arc};
+use std::{any::Any, future::poll_fn, panic::AssertUnwindSafe, sync::Arc, task::ready};
 
-use futures::FutureExt;
+use futures::{FutureExt, future::BoxFuture};
 use tokio::sync::SetOnce;
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
+
+use crate::TaskGate;
 
 /// Why a node stopped by itself.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -22,9 +24,14 @@ pub struct Supervisor {
     tasks: TaskTracker,
     shutdown: CancellationToken,
     failure: Arc<SetOnce<TaskFailure>>,
+    gate: Option<Arc<dyn TaskGate>>,
 }
 
 impl Supervisor {
+    pub(crate) fn with_gate(gate: Option<Arc<dyn TaskGate>>) -> Self {
+        Self { gate, ..Self::default() }
+    }
+
     /// Runs `work` until it ends or the node stops.
     pub fn spawn(&self, task: &'static str, work: impl Future<Output = ()> + Send + 'static) {
         let this = self.clone();
@@ -34,7 +41,15 @@ impl Supervisor {
                 this.fail(TaskFailure::Panicked { task, message: get_panic_message(&*payload) });
             }
         });
-        self.tasks.spawn(self.shutdown.clone().run_until_cancelled_owned(supervised));
+        let shutdown = self.shutdown.clone();
+        let Some(gate) = self.gate.clone() else {
+            return drop(self.tasks.spawn(shutdown.run_until_cancelled_owned(supervised)));
+        };
+        let mut supervised: BoxFuture<()> = supervised.boxed();
+        self.tasks.spawn(shutdown.run_until_cancelled_owned(poll_fn(move |context| {
+            ready!(gate.poll_ready(context));
+            supervised.poll_unpin(context)
+        })));
     }
 
     /// Runs `work`, which must last until the node stops.

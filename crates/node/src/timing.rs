@@ -111,8 +111,8 @@ pub const STALLED_COMMIT_AGE: Duration = Duration::from_secs(1);
 /// A longer commit slows background work, by `COMMIT_TIME_PER_DELAY` for each unit of queueing delay.
 pub const HEALTHY_COMMIT_TIME: Duration = Duration::from_millis(150);
 pub const COMMIT_TIME_PER_DELAY: u32 = 20;
-/// Each this much of the relays' time beyond `healthy_relay_time` counts as one unit of queueing delay.
-pub const RELAY_TIME_PER_DELAY: u32 = 60;
+/// The time in which the highest delay of the relays is forgotten. It covers a few of their queues.
+pub const RELAY_PEAK_DECAY_TIME: Duration = Duration::from_secs(4);
 /// A healthy executor's timers are late by up to this much, even beside a refine on the same CPU.
 pub const HEALTHY_LAG: Duration = Duration::from_millis(3);
 /// At this queueing delay, timeouts double and a lead admits one package at a time.
@@ -183,6 +183,8 @@ pub struct Timing {
     pub relay_retry_delay: Duration,
     /// Relays that are not overloaded answer within this time, even for a row with dead members.
     pub healthy_relay_time: Duration,
+    /// Relays that take this much longer count as a queueing delay of `OVERLOAD_DELAY`.
+    pub overloaded_relay_excess: Duration,
     /// How long the relays' time for one package counts. It covers the time until the core's next.
     pub relay_delay_lifetime: Duration,
     /// After the quorum, how long a guarantor leaves a shard to the guarantor before it in rank.
@@ -227,6 +229,7 @@ impl Timing {
             relayed_forward_interval: slot / 56,
             relay_retry_delay: slot / 4,
             healthy_relay_time: 2 * relay_interval + RELAYED_PATH_TIME,
+            overloaded_relay_excess: slot / 4,
             relay_delay_lifetime: slot * 2,
             backup_delay: slot / 6,
             scatter_timeout: slot * SCATTER_SLOTS,

@@ -24,7 +24,7 @@ use rand_chacha::ChaCha8Rng;
 use tokio::time::{Instant, sleep};
 
 use crate::{
-    Host, HostIndex, Observer, TestPackage, disks::DATA_DIRECTORY, host::SkewedClock,
+    Host, HostIndex, Observer, SharedCpus, TestPackage, disks::DATA_DIRECTORY, host::SkewedClock,
     observer::Probe,
 };
 
@@ -99,6 +99,8 @@ pub struct Cluster {
     pub hosts: Vec<Host>,
     /// Carries all traffic.
     pub network: Network,
+    /// Runs all validators.
+    pub cpus: SharedCpus,
     /// Every record that the authority has signed. Nodes and clients have their own copies.
     pub schedule: Arc<Schedule>,
     /// Checks every process.
@@ -148,6 +150,7 @@ impl Cluster {
             .map(|index| Host::new(index, index, settings.clone(), clock, rng.random()));
         let mut cluster = Self {
             hosts: hosts.collect(),
+            cpus: SharedCpus::default(),
             network: Network::new(rng.random()),
             observer: Arc::new(Observer::new(schedule.clone())),
             next_client_index: FIRST_CLIENT_INDEX,
@@ -285,8 +288,10 @@ impl Cluster {
             network_clock: self.network_clock.clone(),
             behavior: host.behavior.clone(),
         });
+        let process = self.cpus.get_process(index);
         let environment = Environment {
-            socket: self.network.bind(address_index, self.link),
+            socket: process.wrap_socket(self.network.bind(address_index, self.link)),
+            task_gate: Some(Arc::new(process)),
             clock: host.clock.clone(),
             raw_clock: Arc::new(TokioClock::new(Duration::ZERO)),
             file_system: Arc::new(host.disk.clone()),

@@ -15,7 +15,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tokio::runtime::Builder;
 
-use crate::{Cluster, ClusterConfig, Violation};
+use crate::{Cluster, ClusterConfig, Violation, cpus::Process};
 
 /// The longest delay of the result of a job on `Pool::Short`.
 pub(crate) const MAX_SHORT_JOB_MS: u64 = 3;
@@ -99,6 +99,7 @@ pub fn use_mean_job_latency() {
 
 /// Jobs take random times, so that different seeds interleave them differently.
 fn draw_latency(pool: Pool) -> Duration {
+    Process::charge_current_job();
     let max_ms = if pool == Pool::Short { MAX_SHORT_JOB_MS } else { 30 };
     let latency_ms = match HAS_MEAN_LATENCY.get() {
         true => max_ms.div_ceil(2),

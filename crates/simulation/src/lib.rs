@@ -5,6 +5,7 @@
 //! each signature that leaves a validator and each input of refine. `docs/testing.md` has more.
 
 mod cluster;
+mod cpus;
 mod disks;
 mod executor;
 mod faulty_peer;
@@ -19,6 +20,7 @@ mod samples;
 mod violation;
 
 pub use cluster::{Cluster, ClusterConfig, get_builder_key, get_peer};
+pub use cpus::SharedCpus;
 pub use executor::{Outcome, delay_current_job, simulate, use_mean_job_latency};
 pub use faulty_peer::{FaultyPeer, Route};
 pub use forgery::{Forgery, Pair, RepeatedKey};

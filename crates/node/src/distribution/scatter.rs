@@ -69,7 +69,7 @@ impl Distributor {
         let (mut pushes, mut abort_handles) = (FuturesUnordered::new(), BTreeMap::new());
         let mut assurances = collector.subscribe();
         let is_finished = |set: &AssuranceSet| set.is_complete() && set.is_settled();
-        let mut awaits_relays = is_relayed;
+        let mut relay_wait = is_relayed.then(|| self.load.relays.start_wait());
         loop {
             let now = Instant::now();
             let actions = plan.poll(
@@ -83,9 +83,10 @@ impl Distributor {
             // The few relays of the own third may be slow or faulty in a network that is idle.
             let is_half_assured =
                 collector.borrow().len() > usize::from(parameters.validator_count / 2);
-            if awaits_relays && (is_half_assured || plan.median_instant().is_some()) {
-                awaits_relays = false;
-                self.load.record_relay_time(now - start);
+            if (is_half_assured || plan.median_instant().is_some())
+                && let Some(wait) = relay_wait.take()
+            {
+                wait.finish();
             }
             let (class, deadline) = match plan.quorum_instant() {
                 Some(instant) => (TrafficClass::Reads, instant + timing.scatter_linger),

@@ -154,7 +154,7 @@ impl Guarantor {
         call.reply(&self.list_core_queues().remove(&core).unwrap_or_default()).await
     }
 
-    /// Serves CE 255.
+    /// Serves CE 240.
     pub async fn serve_budget_use(
         &self,
         mut call: Call<'_, GetBudgetUse>,

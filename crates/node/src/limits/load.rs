@@ -11,11 +11,10 @@ use coreguard_protocol::Parameters;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::{Urgency, retry::RetryBudget};
+use super::{Urgency, relay_delay::RelayDelay, retry::RetryBudget};
 use crate::timing::{
     BACKLOG_DELAY, COMMIT_TIME_PER_DELAY, HEALTHY_COMMIT_TIME, HEALTHY_LAG, LAG_SAMPLE_INTERVAL,
-    MAX_SAMPLED_LAG, OVERLOAD_DELAY, RELAY_TIME_PER_DELAY, RETRY_COST_DELAY, STALLED_COMMIT_AGE,
-    Timing,
+    MAX_SAMPLED_LAG, OVERLOAD_DELAY, RETRY_COST_DELAY, STALLED_COMMIT_AGE, Timing,
 };
 
 /// The moving average forgets a sample after about this many.
@@ -24,28 +23,24 @@ const SMOOTHING: u32 = 4;
 const BACKGROUND_INTERVAL_FACTOR: u32 = 20;
 
 pub struct LoadMonitor {
-    timing: Timing,
     retries: RetryBudget,
     mean_lag: Mutex<Duration>,
     commit_start: Mutex<Option<Instant>>,
     /// The end of the last commit, and its duration.
     last_commit: Mutex<Option<(Instant, Duration)>>,
-    /// When relays last answered for a package, and the queueing delay that their time implies.
-    last_relay_delay: Mutex<Option<(Instant, Duration)>>,
+    pub relays: RelayDelay,
     background_queue: tokio::sync::Mutex<()>,
 }
 
 impl LoadMonitor {
     pub fn new(parameters: &Parameters) -> Self {
-        let (mean_lag, commit_start, last_commit, last_relay_delay, background_queue) =
-            Default::default();
+        let (mean_lag, commit_start, last_commit, background_queue) = Default::default();
         Self {
-            timing: Timing::new(parameters),
             retries: RetryBudget::new(parameters),
             mean_lag,
             commit_start,
             last_commit,
-            last_relay_delay,
+            relays: RelayDelay::new(Timing::new(parameters)),
             background_queue,
         }
     }
@@ -73,21 +68,9 @@ impl LoadMonitor {
         output
     }
 
-    /// Records the time in which half of this guarantor's relays, or else half of all validators, answered
-    /// for one package. A relay needs four times an assurer's CPU time, so relays saturate while every
-    /// other node's timers are punctual.
-    pub fn record_relay_time(&self, median_time: Duration) {
-        let delay =
-            median_time.saturating_sub(self.timing.healthy_relay_time) / RELAY_TIME_PER_DELAY;
-        *self.last_relay_delay.lock() = Some((Instant::now(), delay.min(MAX_SAMPLED_LAG)));
-    }
-
     /// Returns how much longer a ready task waits than on a healthy node, here or at the relays.
     pub fn get_queueing_delay(&self) -> Duration {
-        let relay_delay = (self.last_relay_delay.lock())
-            .filter(|(instant, _)| instant.elapsed() < self.timing.relay_delay_lifetime)
-            .map_or(Duration::ZERO, |(_, delay)| delay);
-        self.get_local_delay().max(relay_delay)
+        self.get_local_delay().max(self.relays.get_delay())
     }
 
     fn get_local_delay(&self) -> Duration {

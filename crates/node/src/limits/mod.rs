@@ -4,6 +4,7 @@ mod eviction;
 mod load;
 mod memory;
 mod per_peer;
+mod relay_delay;
 mod retry;
 mod turns;
 

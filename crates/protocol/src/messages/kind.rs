@@ -140,7 +140,7 @@ pub const LIST_DISCONNECTED_PEERS: u8 = 248;
 /// `-> Core Index`, `<- CoreQueue`.
 pub const GET_CORE_QUEUE: u8 = 242;
 /// `-> Core Index ++ Builder Key`, `<- BudgetUse`.
-pub const GET_BUDGET_USE: u8 = 255;
+pub const GET_BUDGET_USE: u8 = 240;
 /// `-> Builder Key`, `<- GuarantorLoad`.
 pub const GET_GUARANTOR_LOAD: u8 = 250;
 /// `-> HoldingsRequest`, `<- Bool`: whether the acceptor holds exactly those shards.

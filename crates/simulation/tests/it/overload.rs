@@ -6,6 +6,7 @@ mod budgets;
 mod capacity;
 mod common_start;
 mod floods;
+mod saturation;
 
 use std::{
     num::NonZeroU32,

@@ -188,6 +188,7 @@ fn build_environment(
         socket: link.map_or(socket, |link| link),
         clock: Arc::new(FaultyClock(faults.clone())),
         raw_clock: Arc::new(coreguard_runtime::RawClock),
+        task_gate: None,
         ledger_probe: Some(recorder.clone()),
         file_system: Arc::new(FaultyDisk {
             inner: file_system,
