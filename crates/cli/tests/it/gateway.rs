@@ -82,7 +82,14 @@ fn signal_two_assurers(workspace: &Workspace, signal: Signal) {
     let network = Network::from_json(&workspace.read_text("net/network.json")).unwrap();
     let group = Schedule::new(network).get_epoch(0).unwrap().get_guarantors(0, 0).unwrap();
     for index in (0..6).filter(|index| !group.contains(index)).take(2) {
-        kill_process(workspace.get_validator_pid(index), signal).unwrap();
+        let pid = workspace.get_validator_pid(index);
+        kill_process(pid, signal).unwrap();
+        // The other threads run on until the kernel has scheduled the one that takes the signal.
+        let status_path = format!("/proc/{}/status", pid.as_raw_nonzero());
+        wait_until(|| {
+            let is_stopped = std::fs::read_to_string(&status_path).unwrap().contains("State:\tT");
+            is_stopped == (signal == Signal::STOP)
+        });
     }
 }
 
@@ -133,6 +140,8 @@ fn an_outage_gives_503_and_never_404() {
     let gateway = Gateway::start(&workspace, WRITER);
     let commitment = gateway.put_input(b"batch");
     get_path(gateway.address, "/ready").assert_status(200, "ready");
+    // Validators that have just started give another reason for 503, until they have synced.
+    wait_until(|| gateway.send_get(&flip_bit(&commitment, ROOT_OFFSET)).status == 404);
 
     // The other three suffice for a read, but not for a denial.
     workspace.kill_validators(0..3);
