@@ -83,6 +83,8 @@ Each seed fails again at a66972d2, and its log shows one of two causes.
 
 ## What the gate still needs
 
+Commit 7961aa92 fixed both causes and the leads of item 4, and the nine seeds pass with it. It also closes a slot at 682 seals. Items 3 and 5 are done only in commit b39dfeac, which is not in this tree, and whose version of this file has the details. That commit also fixes a halt that this tree still has: a voter ignores all certificates of a peer that has once sent an invalid one.
+
 1. The two causes above, and 2,000 seeds that are new again.
 2. A profile of the pool `short` at full count, and the cause of the peak in slot 5. A run with `block_ms = 60000` would separate the ledger's cost from that of the other changes.
 3. A flood that sends each report to different voters still delays other cores. See [the checks of the rules](ledger-model.md), which also has two mutations without a result.
