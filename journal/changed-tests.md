@@ -204,3 +204,11 @@ A tester who wrote none of these changes read them, and ran none. The tester is 
 | `start_does_not_read_the_history_again` (c4da41ec) | A start with 500 packages must cost fewer than 200 more reads than one with 100. Before, a start with 200 had to cost fewer than 100 reads. | A start also reads the ledger's open slots. | As strict for growth, at half a read per package. Weaker for the constant cost, partly without need: it has no bound now, so a rescan of a fixed number of slots can pass. |
 
 `two_slow_members` fails 6 of 17 other seeds, and the cause is not known. The slow group's fourth or fifth package ends as `Overloaded` at the 30 s timeout, mostly in the case `[85, 85, 85]`.
+
+## Budgets, chains and the ledger's fixes
+
+[A second reader's verdicts](bugs/review-of-budgets-and-chains-leads.md) cover the tests that those changes touched. No second reader has checked the three changes below.
+
+- **`upload_reaches_the_end_of_the_chain_with_or_without_the_middle` lost its case `Lying`, which is weaker.** Other traffic moved its one seed to 2.70 transfer times, against a bound of 2.5. Seeds 1 to 10 gave 2.70, 2.34, 2.33, 2.39, 2.39, 2.58, 2.30, 2.48, 2.28 and 2.27, and with mean job times nine gave 2.6 and one 2.71. The cause was not traced, and no earlier commit was run with those seeds. A guess is that the early shards of the other two guarantors share the link with the second copy. The bound is unchanged: an expected failure requires it of all ten seeds, and a passing test requires it of their median.
+- `an_outage_gives_503_and_never_404` now waits for a 404 before the outage. On a saturated host the validators had not synced by then, and the 503 named that reason.
+- `signal_two_assurers` now waits until the process has stopped. On a saturated host a put got 200 after two of six validators had been sent SIGSTOP. The likely cause is that other threads run until one has taken the signal; that was not confirmed.

@@ -36,7 +36,7 @@ Simulation with 72 validators on 2.7 CPUs, 24 packages per 1 s slot, and three t
 
 The last two rows replaced the last sample by the peak. The final code keeps both, and has a fixed decay time, so that 6 s slots change little.
 `overload/saturation.rs` runs it with the ledger and a burst of 15 slots. With four seeds, 66 to 76% got a receipt in the burst, and 100, 100, 100 and 97.6% were on time after it.
-With the earlier measure, two seeds gave 6 and 11%, and 0 and 1%. The test's bound is 95%, where the scenario's is 99%, because 126 packages allow only one late one at 99%.
+With the earlier measure, two seeds gave 6 and 11%, and 0 and 1%. The test requires the scenario's 99% with its one seed. Seed 4 misses that, and the cause of its three late packages is unknown.
 
 ## Not shown
 - `cadence-relays.toml` itself and `long-outage.toml` have not run with this change. One run of the first at 631bfa39, before it, on 32 contended virtual CPUs, collapsed in slot 1 and had 411 receipts by slot 90.

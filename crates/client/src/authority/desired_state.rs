@@ -5,7 +5,7 @@ use std::{
 };
 
 use coreguard_protocol::{
-    BLOCK_MS_RANGE, BYTES_PER_SLOT_RANGE, CORE_BUILDER_CAPACITY, CodeHash, CoreIndex,
+    BLOCK_MS_RANGE, BYTES_PER_SLOT_RANGE, CORE_BUILDER_CAPACITY, CodeHash, CoreBudget, CoreIndex,
     DEFAULT_BLOCK_MS, DEFAULT_PACKAGES_PER_SLOT, HostPort, PACKAGES_PER_SLOT_RANGE, Parameters,
     Public, Quota, Roster, RosterError, Signature, Validator,
     codec::Encode,
@@ -297,10 +297,14 @@ impl DesiredState {
             authorizers: authorizers.into_iter().map(sort_unique).collect(),
             code_hashes: sort_unique(self.programs.iter().map(|program| program.0).collect()),
         };
+        // A package is charged R times a fixed length, so a lower budget would refuse every one.
+        let (min_len, max_len) = BYTES_PER_SLOT_RANGE.into_inner();
+        let min_charged_len =
+            CoreBudget::new(parameters, &roster).get_charged_len(min_len as usize, 0) as u32;
         for (name, value, range) in [
             ("block_ms", self.block_ms, BLOCK_MS_RANGE),
             ("packages_per_slot", self.packages_per_slot, PACKAGES_PER_SLOT_RANGE),
-            ("bytes_per_slot", self.bytes_per_slot, BYTES_PER_SLOT_RANGE),
+            ("bytes_per_slot", self.bytes_per_slot, min_charged_len..=max_len),
         ] {
             if let Some(value) = value.filter(|value| !range.contains(value)) {
                 return Err(DesiredStateError::OutOfRange { name, value, range });

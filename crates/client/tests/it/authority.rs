@@ -24,6 +24,18 @@ fn to_target(state: &DesiredState, parameters: &Parameters) -> Target {
 }
 
 #[tokio::test]
+async fn byte_budget_that_admits_no_package_is_refused() {
+    let parameters = get_parameters(81);
+    let Genesis { mut state, .. } = Genesis::new(parameters.clone());
+    // With R = 28, an empty package is charged more than this.
+    state.bytes_per_slot = Some(110_000);
+    let error = state.to_target(&parameters).err();
+    assert!(matches!(error, Some(DesiredStateError::OutOfRange { name: "bytes_per_slot", .. })));
+    state.bytes_per_slot = Some(300_000);
+    assert!(state.to_target(&parameters).is_ok());
+}
+
+#[tokio::test]
 async fn replacements_are_spread_over_records_that_validators_accept() {
     let Genesis { network, mut state, .. } = Genesis::new(get_parameters(12));
     for (id, validator) in (100..).zip(&mut state.validators[..5]) {

@@ -30,8 +30,6 @@ const RETAINED_BLOCK_COUNT: u64 = 1_024 + ChainSubmitter::MAX_IN_FLIGHT as u64;
 #[derive(Clone, Debug)]
 pub struct ChainJournal {
     path: PathBuf,
-    /// The entries from before the file was opened. Reading them must not wait for an fsync.
-    recorded: Arc<BTreeMap<u64, Vec<ChainEntry>>>,
     /// `None` once it is closed.
     file: Arc<Mutex<Option<JournalFile<ChainEntry>>>>,
 }
@@ -77,11 +75,7 @@ impl ChainJournal {
     pub fn open(path: impl Into<PathBuf>) -> Result<Self, JournalError> {
         let path = path.into();
         let file = JournalFile::<ChainEntry>::open(path.clone())?;
-        let mut recorded = BTreeMap::<_, Vec<_>>::new();
-        for &entry in file.entries() {
-            recorded.entry(entry.block_index).or_default().push(entry);
-        }
-        Ok(Self { path, recorded: Arc::new(recorded), file: Arc::new(Mutex::new(Some(file))) })
+        Ok(Self { path, file: Arc::new(Mutex::new(Some(file))) })
     }
 
     /// Returns the file's path.
@@ -89,9 +83,17 @@ impl ChainJournal {
         &self.path
     }
 
-    /// Returns the packages that an earlier process issued for a block, oldest first.
-    pub(super) fn list_entries(&self, block_index: u64) -> Vec<ChainEntry> {
-        self.recorded.get(&block_index).cloned().unwrap_or_default()
+    /// Returns the packages that have been issued for each block, oldest first.
+    pub(super) async fn read_entries(&self) -> BTreeMap<u64, Vec<ChainEntry>> {
+        let file = self.file.clone();
+        run_blocking(Pool::Short, move || {
+            let mut entries = BTreeMap::<_, Vec<_>>::new();
+            for &entry in file.lock().iter().flat_map(JournalFile::entries) {
+                entries.entry(entry.block_index).or_default().push(entry);
+            }
+            entries
+        })
+        .await
     }
 
     /// Returns once `entry` is durable.
@@ -164,9 +166,11 @@ mod tests {
         }
         let journal = reopen_journal(journal).await;
         let expected = kept_indices.into_iter().chain([last_index]).map(build_entry);
-        assert!(journal.recorded.values().flatten().copied().eq(expected));
+        assert!(journal.read_entries().await.values().flatten().copied().eq(expected));
         journal.truncate(kept_indices[1]).await.unwrap();
-        assert!(reopen_journal(journal).await.recorded.keys().eq(&kept_indices[..1]));
+        // A submitter that starts with a clone sees the changes of an earlier one.
+        assert!(journal.clone().read_entries().await.keys().eq(&kept_indices[..1]));
+        assert!(reopen_journal(journal).await.read_entries().await.keys().eq(&kept_indices[..1]));
     }
 
     #[tokio::test]

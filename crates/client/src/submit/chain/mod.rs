@@ -15,13 +15,14 @@ mod package;
 mod pipeline;
 
 use std::{
+    collections::BTreeMap,
     pin::Pin,
     sync::{Arc, OnceLock},
     task::{Context, Poll},
 };
 
 use coreguard_protocol::{CoreIndex, RootIdentifier, SigningKey, Slot, VerifiedReceipt};
-use futures::FutureExt;
+use futures::{FutureExt, future::OptionFuture};
 use tokio::{
     sync::{Semaphore, mpsc, oneshot},
     time::Instant,
@@ -116,6 +117,8 @@ pub struct ChainSubmitter {
     blocks: mpsc::UnboundedSender<Block>,
     next_index: u64,
     parent_export_count: u16,
+    /// The journal's entries at the start, by block index. Reading them must not wait for an fsync.
+    recorded: BTreeMap<u64, Vec<ChainEntry>>,
     task: AbortOnDropHandle<()>,
 }
 
@@ -158,6 +161,8 @@ impl ChainSubmitter {
         let first_core = cores.select_first_core().await;
         let parent = parent.as_ref().map(VerifiedReceipt::guarantee);
         let pipeline = Pipeline::new(first_index, parent.map(Parent::from), first_core);
+        let read_entries = OptionFuture::from(journal.as_ref().map(ChainJournal::read_entries));
+        let recorded = read_entries.await.unwrap_or_default();
         let capacity = Arc::new(Semaphore::new(max_in_flight));
         let shared =
             Shared { client: client.clone(), key, journal, capacity, failure: Arc::default() };
@@ -168,6 +173,7 @@ impl ChainSubmitter {
             blocks,
             next_index: first_index,
             parent_export_count: parent.map_or(0, |guarantee| guarantee.export_count()),
+            recorded,
             task: AbortOnDropHandle::new(task),
         })
     }
@@ -186,7 +192,7 @@ impl ChainSubmitter {
         work: Work,
         options: SubmitOptions,
     ) -> Result<PendingBlock, ChainError> {
-        let Shared { journal, capacity, failure, .. } = &*self.shared;
+        let Shared { capacity, failure, .. } = &*self.shared;
         let permit = capacity.clone().acquire_owned().await.map_err(|_| get_failure(failure))?;
         let (index, export_count) = (self.next_index, self.parent_export_count);
         if let Some(segment_index) = work.find_max_parent_index().filter(|&max| max >= export_count)
@@ -197,8 +203,7 @@ impl ChainSubmitter {
                 export_count,
             });
         }
-        let recorded =
-            journal.as_ref().map(|journal| journal.list_entries(index)).unwrap_or_default();
+        let recorded = self.recorded.get(&index).cloned().unwrap_or_default();
         let is_of_work = |ChainEntry { package, link, .. }: &ChainEntry| {
             let signed = self.shared.sign_block(&work, package.core, package.anchor_slot, *link);
             signed.hash() == package.package_hash

@@ -100,5 +100,5 @@ fn receipts_continue_while_relays_are_saturated_and_are_on_time_afterwards() {
     assert_eq!(outcome.violations, []);
     let [before, burst, after] = outcome.output;
     // A burst without a failure would not have saturated the CPUs.
-    assert!(before >= 0.99 && (0.5..1.0).contains(&burst) && after >= 0.95, "{:?}", outcome.output);
+    assert!(before >= 0.99 && (0.5..1.0).contains(&burst) && after >= 0.99, "{:?}", outcome.output);
 }
