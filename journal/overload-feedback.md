@@ -38,8 +38,27 @@ The last two rows replaced the last sample by the peak. The final code keeps bot
 `overload/saturation.rs` runs it with the ledger and a burst of 15 slots. With four seeds, 66 to 76% got a receipt in the burst, and 100, 100, 100 and 97.6% were on time after it.
 With the earlier measure, two seeds gave 6 and 11%, and 0 and 1%. The test requires the scenario's 99% with its one seed. Seed 4 misses that, and the cause of its three late packages is unknown.
 
+## On processes
+631bfa39 and 81cbc697 ran alternately on an otherwise idle machine with 32 cores, built without LTO. The commits also differ in the uplink's fix and in CE 240.
+
+```sh
+target/release/coreguard-testbed run scenarios/cadence-relays.toml --mtu 1452
+```
+
+| Commit | On time before the burst, at least 0.99 | With a receipt in the burst, at least 0.5 | On time after it, at least 0.99 | Eligible packages without a receipt, of 6,300 | Peak mean MB |
+|---|---|---|---|---|---|
+| 631bfa39 | 0.9991 | 0.181 | 0.114 | 1,585 | 91.0 |
+| 81cbc697 | 1 | 0.847 | 0.9994 | 147 | 81.7 |
+| 631bfa39 | 1 | 0.421 | 0.329 | 1,376 | 94.7 |
+| 81cbc697 | 1 | 0.879 | 0.962 | 120 | 81.9 |
+| 631bfa39 | 1 | 0.294 | 0 | 2,807 | 100.5 |
+| 81cbc697 | 1 | 0.829 | 0.805 | 162 | 83.9 |
+
+The collapse is gone, but **the scenario fails in all three runs**. Two miss the bound after the burst, and each violates invariant 6, which requires a receipt for every eligible package of a run without faults.
+The validators take 24 of the 32 CPUs on average, so the path has to become cheaper too. These runs were not profiled.
+
 ## Not shown
-- `cadence-relays.toml` itself and `long-outage.toml` have not run with this change. One run of the first at 631bfa39, before it, on 32 contended virtual CPUs, collapsed in slot 1 and had 411 receipts by slot 90.
+- `long-outage.toml` has not run with this change.
 - The simulation's costs are guesses. It charges nothing for refine or for builders, and its sockets never overflow.
 - Background work grows with a network's age, whatever the load. With 6 s slots, the same packages took 21 CPU-seconds per slot at first and 27 to 30 from slot 20 on, when
   the monitors' surveys (CE 232 and 242) had started. Compare a run's late slots with a run that has no burst.

@@ -1,0 +1,50 @@
+# The ledger's cost at full count
+
+## Problem
+The gate allows `full-count` 12 more CPU-seconds per slot than 7ca1b54f, which is 11.7 ms per validator and block. In shadow mode it took 14.6 ([the gate](ledger-gate.md)). The hope was that deleting the polls would pay for the rest.
+
+## With the polls deleted
+7ca1b54f and 7da9a027, an early commit of [the switch](ledger-switch.md), ran alternately on a 32-core machine, with the command and the method of the gate's page. That machine waited long for its hypervisor, so even 7ca1b54f missed its bounds once.
+
+| Commit | CPU-s per slot | Pool `short`, ms | p99 heavy, medium, light, ms | Light inside the slot | Peak mean MB | Wait for the hypervisor, s |
+|---|---|---|---|---|---|---|
+| 7ca1b54f | 115.6 | 42.2 | 4,363, 8,330, 8,142 | 0.760 | 65.3 | 765 |
+| 7da9a027 | 130.6 | 56.0 | 4,490, 5,047, 5,231 | 0.9997 | 73.6 | 236 |
+| 7ca1b54f | 109.8 | 45.7 | 1,175, 1,260, 1,173 | 1 | 61.3 | 581 |
+| 7da9a027 | 123.9 | 55.2 | 1,793, 2,304, 2,277 | 1 | 71.6 | 269 |
+| 7ca1b54f | 96.5 | 40.9 | 894, 667, 627 | 1 | 61.0 | 345 |
+| 7da9a027 | 124.3 | 56.7 | 2,100, 2,649, 2,641 | 1 | 72.3 | 447 |
+
+The medians differ by 14.5, so the deletion paid for nothing that this machine can show. The tail is two to four times as long.
+
+## Profile
+342 validators of the switch had 366 packages per slot and blocks of 6 s, on a host that other work saturated. That more than doubles each unit cost, so only the proportions carry over. `perf record --call-graph dwarf` sampled eight validators for 40 s, and a fifth of the pool's samples have no caller. Figures are milliseconds per validator and slot.
+
+| Work | ms | Part of the ledger |
+|---|---|---|
+| Verifying guarantees and assurances (Ed25519 batches) | 24.9 | No |
+| Signing assurances, on the executor | 7.1 | No |
+| Appending to the store | 5.6 | No |
+| Three pairing checks | 4.7 | Yes |
+| Verifying shards; of which their co-paths, one hash at a time | 3.1; 1.3 | No |
+| Hashing three messages to G2, and signing them | 2.0 | Yes |
+| Applying the block | 1.3 | Yes |
+| The ledger's log; of which checkpoints | 1.1; 0.7 | Yes |
+| Comparing the store with the events | 0.9 | Yes |
+| The rule Assure, on the executor | 0.5 | Yes |
+
+Three signatures and three checks per block are the design's minimum, and two thirds of the ledger's cost. At 1,023 the pool `background` also grows by about 1 ms, which this profile does not show.
+
+## Tried
+| Idea | Result |
+|---|---|
+| **Wrong guess:** relays deliver a shard to the rows at different times, so statements differ and a block needs several pairing checks. | Every block had one statement group, with a listing delay of 500 ms and of 3,000 ms. A statement is made a whole interval after its list. The longer delay only raised the median time to finality from 8.8 to 13.9 s. |
+| One Miller loop for both pairs, through `blst` | Kept. The profile suggests 0.6 ms. Its gain was not measured. |
+| The co-paths of a commit share the SIMD lanes | Kept. The profile suggests 1 ms. Its gain was not measured. |
+
+## Not tried
+- A voter could check the statements together with the prevotes, which saves about 1 ms. A prevote would then no longer vouch for the statements, so a lock on an invalid block needs a new rule.
+- Signatures in G1 make hashing and signing cheaper, but subtracting 340 absent keys in G2 takes back about half of that (computed).
+- The ledger could run at a low priority, so that 1,023 simultaneous pairing checks on one host do not delay receipts. Its steps hold a mutex that the executor takes, and a single CPU would starve them during refine.
+- Weights of 64 bits would shorten the Ed25519 batches by a seventh. That lowers a security parameter.
+- The walk of the events builds Merkle peaks that it does not need (0.6 ms), and a relayed batch is copied while it is decoded (up to 2 ms).
