@@ -31,6 +31,13 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Mappings that nobody verified](false-mappings.md)
 - [Checking the ledger's rules](ledger-model.md)
 - [The ledger's gate](ledger-gate.md)
+- [The ledger's cost at full count](ledger-cost.md)
+- [The switch to the ledger, and why it is not in the tree](ledger-switch.md)
+- [Completeness follows the ledger](completeness.md)
+- [Retention and expired roots on the ledger](retention.md)
+- [The schedule in the ledger](ledger-schedule.md)
+- [Listings, followers and `Expired` by the ledger](ledger-clients.md)
+- [Reading the ledger, and its final order](final-order.md)
 
 ## Guarantors and load
 
@@ -39,6 +46,8 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [One scheduler](scheduler.md)
 - [At and past saturation](saturation.md)
 - [Recovering from overload](overload.md)
+- [An overload that outlasted its cause](overload-feedback.md)
+- [Admission by budgets](budgets.md)
 - [Fallback cores under load, and delayed leads](fallback.md)
 - [Groups that need more than a slot per package](slow-groups.md)
 - [One core per package](one-core-per-package.md)
@@ -100,6 +109,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 ## Clients and interfaces
 
 - [Builder failover and fallback cores](failover.md)
+- [Pipelining a rollup's blocks](chain-submitter.md)
 - [Following a core, and checking its guarantors](follow.md)
 - [The alt-DA gateway](gateway.md)
 - [The HTTP port](rpc.md)

@@ -59,3 +59,27 @@ Neither has run on an idle host, so nothing shows yet that the host alone caused
 | A killed lead; a killed group, with a fallback core | 2 s; 4 s |
 
 The last row is failover's timeouts, which still apply to each block that was in flight.
+
+## On a machine that ran nothing else
+Three runs each on 32 cores, with `--mtu 1452` and without LTO. No invariant failed, but **both scenarios fail in all three runs**.
+
+`cadence.toml` ran at 81cbc697 without its two `final_p99_ms` keys, which need [the switch](ledger-switch.md). Cells are the share of blocks within the deadline, and the p99 in ms.
+
+| Slots and deadline | Blocks every 500 ms | Blocks every 250 ms |
+|---|---|---|
+| Before the crashes, 1 s | 1 (505, 513, 509) | 1 (395, 396, 397) |
+| After the first crash, 1 s | 1 (536, 535, 535) | **0.982, 0.979, 0.979** (1,431, 1,437, 1,468) |
+| While cores lose their pair, 5 s | 1 (524, 530, 526) | 1 (2,172, 2,175, 2,180) |
+| After that, 1 s | 1 (568, 521, 522) | 1 (424, 406, 406) |
+
+The one miss is the timeout that finds a killed lead, which takes up to 2 s in virtual time too. A builder that sends to all three guarantors would not wait for it.
+
+`cadence-crash.toml` has no chain, and ran at 6f4cdedc. Cells are the shares within 1 s, of which 0.99 are required.
+
+| Run | Before the crash: busy, light | After it: busy, light | Wait for the hypervisor, s |
+|---|---|---|---|
+| 1 | 0.993, 1 | 0.792, 0.836 | 135 |
+| 2 | 0.668, 0.824 | 0.933, 0.992 | 420 |
+| 3 | 0.995, 1 | 0.949, 0.997 | 3 |
+
+Neither scenario was profiled. `cadence-sample.toml` has not run.
