@@ -1,7 +1,9 @@
 //! Headers and bodies.
 
+use std::time::Duration;
+
 use coreguard_protocol::{
-    EpochIndex, Hash, NetworkId, Public, RecordList, ScheduleRecord, Slot,
+    EpochIndex, Hash, NetworkId, Parameters, Public, RecordList, ScheduleRecord, Slot,
     codec::{Decode, Encode},
 };
 
@@ -33,6 +35,11 @@ pub struct Header {
     pub closed_end: Slot,
     /// The first slot whose retention has not ended.
     pub retained_start: Slot,
+    /// The first slot whose second retention period has not ended. No retained package imports from
+    /// an earlier one.
+    pub history_start: Slot,
+    /// As in the [`Origin`].
+    pub complete_start: Slot,
     /// The epoch whose roster signs this block: that of its parent's time, or the schedule's last.
     pub voter_epoch: EpochIndex,
     /// The hash of the voters of the next block.
@@ -53,6 +60,19 @@ impl Header {
     /// Returns the SHA-256 hash that identifies the block.
     pub fn compute_hash(&self) -> Hash {
         hash_value(self)
+    }
+
+    /// Returns the first retained slot of which no package was deleted before the first block. Only from
+    /// there on does the lack of an event show that a package never had a receipt.
+    pub fn get_complete_start(&self) -> Slot {
+        self.retained_start.max(self.complete_start)
+    }
+
+    /// Returns the latest slot up to the block's own in which `retained_start` is the oldest retained
+    /// anchor. Halts and jumps of the clocks put it behind the block's time.
+    pub fn get_retention_slot(&self, parameters: &Parameters) -> Slot {
+        let slot = parameters.get_slot(Duration::from_millis(self.time_ms));
+        slot.min(parameters.get_expiry_slot(self.retained_start) - 1)
     }
 
     /// Returns the key by which heads are compared.
@@ -79,6 +99,8 @@ pub struct Origin {
     pub authority: Public,
     /// The time up to which retention has elapsed.
     pub retention_time_ms: u64,
+    /// An earlier release may have deleted the packages before this slot, although they are retained.
+    pub complete_start: Slot,
 }
 
 /// What a leader chooses, apart from the times.

@@ -19,8 +19,8 @@ use crate::{
     Environment, Event, Settings, Timeline,
     addresses::Addresses,
     chain::{
-        Chain, ClockChecker, FloorKeeper, Peers, RetentionClock, SavedFloor, ScheduleFollower,
-        ScheduleLog,
+        Chain, ClockChecker, FloorKeeper, Peers, SavedFloor, ScheduleFollower, ScheduleLog,
+        load_earlier_retention_time,
     },
     connection_ids::record_tagged_ids,
     custody::{Backlog, Bandwidth, Custody, DataDirectory, Retirement, Synchronizer},
@@ -125,7 +125,7 @@ impl Node {
             identity: Identity { network_id, validator_key: key.public().to_bytes() },
             retention_slots: network.parameters().retention_slots,
         };
-        let (directory, floor, retention_clock, schedule_log, has_untagged_connections) =
+        let (directory, floor, retention_time, schedule_log, has_untagged_connections) =
             run_blocking(Pool::Short, move || {
                 let directory = DataDirectory::open(file_system, store_config)?;
                 let is_upgrade = record_tagged_ids(&directory.files);
@@ -134,18 +134,24 @@ impl Node {
                     &directory.signing_log,
                     network.parameters(),
                 );
-                let retention_clock =
-                    RetentionClock::load(&directory, &floor, network.parameters());
+                let retention_time =
+                    load_earlier_retention_time(&directory, &floor, network.parameters());
                 let schedule_log = ScheduleLog::load(directory.files.clone(), network);
-                Ok::<_, StartError>((directory, floor, retention_clock, schedule_log, is_upgrade))
+                Ok::<_, StartError>((directory, floor, retention_time, schedule_log, is_upgrade))
             })
             .await?;
         let clock = Arc::new(FlooredClock::new(clock, MAX_CLOCK_SKEW));
 
         let (schedule, chain_seed) =
             (schedule_log.schedule.clone(), seed.derive_random_seed(b"node"));
-        let chain =
-            Arc::new(Chain::new(schedule, clock.clone(), key.public(), chain_seed, ledger_probe));
+        let chain = Arc::new(Chain::new(
+            schedule,
+            clock.clone(),
+            retention_time,
+            key.public(),
+            chain_seed,
+            ledger_probe,
+        ));
         let random_seed = chain.create_rng("transport").random();
         let defaults = EndpointConfig::new(key.to_secret_bytes(), network_id, Role::Validator);
         let endpoint_config = EndpointConfig {
@@ -171,8 +177,6 @@ impl Node {
         let (files, signing_log) = (directory.files.clone(), directory.signing_log.clone());
         let peers = Peers { chain: chain.clone(), endpoint: endpoint.clone() };
         let floor_keeper = FloorKeeper::start(peers.clone(), files.clone(), floor, &supervisor);
-        let counter = chain.clone().count_running_time(retention_clock, raw_clock.clone());
-        supervisor.spawn_service("running time", counter);
         let bootstrap_peers = settings.bootstrap_peers.clone();
         let schedule =
             ScheduleFollower::start(peers.clone(), schedule_log, bootstrap_peers, &supervisor);

@@ -167,7 +167,6 @@ impl Server {
 
     fn route_call<'a>(&'a self, request: &'a mut Request) -> Option<(Access, Handler<'a>)> {
         let Self {
-            chain,
             guarantor,
             floor_keeper,
             reads,
@@ -225,7 +224,6 @@ impl Server {
 
             GetNodeStatus: Anyone => self.serve_status,
             GetNetworkTime: Anyone => floor_keeper.serve_time,
-            GetRetentionTime: Anyone => chain.serve_retention_time,
             GetCustodyStatus: Anyone => synchronizer.serve_status,
             GetRepairStatus: Anyone => synchronizer.serve_repair_status,
             CheckMayStop: Anyone => retirement.serve_may_stop,

@@ -117,7 +117,7 @@ impl Signer {
         self.check_synced()?;
         let slot = chain.get_current_slot();
         chain.get_epoch_at(slot).ok_or(Reason::UnknownEpoch)?;
-        if guarantee.is_expired(chain.parameters(), slot) {
+        if guarantee.anchor_slot() < chain.get_retained_start() {
             return Err(Reason::Expired.into());
         }
         if !self.seals.may_assure(guarantee.into()) {

@@ -4,9 +4,10 @@ use std::{sync::Arc, time::Duration};
 
 use coreguard_protocol::{Hash, Public};
 
-use super::{context::Context, timing::POLL_INTERVAL};
+use super::{context::Context, origin::is_origin_acceptable, timing::POLL_INTERVAL};
 use crate::{
-    Block, Body, CompactBlock, Entry, MAX_BLOCK_RECORDS, MAX_LISTED_ENTRIES, Message, Transition,
+    Block, Body, CompactBlock, Entry, MAX_BLOCK_RECORDS, MAX_LISTED_ENTRIES, Message, Round,
+    Transition,
 };
 
 /// A valid block that is not final yet.
@@ -28,14 +29,13 @@ impl Candidate {
 
     /// Returns how long to wait before checking again, unless this validator agrees with what only
     /// its own clock and schedule can confirm.
-    pub fn check_against_host(&self, context: &Context) -> Result<(), Duration> {
+    pub fn check_against_host(&self, context: &Context, round: Round) -> Result<(), Duration> {
         let (host, Block { header, body }) = (context.host, &self.block);
         let Body { origin, records, .. } = body;
         let is_origin_known = origin.as_ref().is_none_or(|origin| {
-            host.get_origin().is_some_and(|own| {
-                (&own.record, own.authority) == (&origin.record, origin.authority)
-                    && origin.retention_time_ms <= own.retention_time_ms
-            })
+            let parameters = context.state.parameters();
+            host.get_origin()
+                .is_some_and(|own| is_origin_acceptable(parameters, round, origin, &own))
         });
         let first_epoch = records.0.first().map(|signed| signed.record.first_epoch);
         let are_records_known =

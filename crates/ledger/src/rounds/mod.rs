@@ -18,6 +18,7 @@ mod context;
 mod host;
 mod leader;
 mod locks;
+mod origin;
 mod proposer;
 mod timing;
 mod voter;

@@ -6,7 +6,7 @@ use coreguard_protocol::{RecordList, Signature, ValIndex, codec::Encode};
 use itertools::Itertools;
 use rand::seq::SliceRandom;
 
-use super::{candidate::Candidate, context::Context};
+use super::{candidate::Candidate, context::Context, origin::get_origin_margin_ms};
 use crate::{
     Body, Contribution, Entry, KeyAnnouncement, MAX_AGGREGATED_STATEMENTS, MAX_BLOCK_RECORDS,
     MAX_STATEMENTS_LEN, Round, SignedStatement, State, Statement, StatementGroup, VoterSignature,
@@ -19,8 +19,6 @@ use crate::{
 const MIN_AGGREGATE_SIZE: usize = 48;
 /// One part in this many of the raw clock is not counted, since its oscillator may run fast.
 const DRIFT_DIVISOR: u64 = 1_000;
-/// Voters count their retention time in ticks of a slot, and refuse an origin that is ahead of it.
-const ORIGIN_MARGIN_SLOTS: u64 = 2;
 /// A shard reaches nearly all validators within this time of reaching the leader.
 const LISTING_DELAY: Duration = Duration::from_millis(500);
 
@@ -69,7 +67,7 @@ impl Proposer {
         let mut oversized_groups = None;
         if state.header().height == 0 {
             let origin = body.origin.insert(host.get_origin()?);
-            let margin_ms = ORIGIN_MARGIN_SLOTS * u64::from(state.parameters().slot_ms);
+            let margin_ms = get_origin_margin_ms(state.parameters(), round);
             origin.retention_time_ms = origin.retention_time_ms.saturating_sub(margin_ms);
             state = origin_state.insert(State::from_origin(state.network().clone(), origin).ok()?);
         } else {

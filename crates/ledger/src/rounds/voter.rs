@@ -298,7 +298,7 @@ impl Voter {
             // halt the ledger if a lock were older than a correction of the clocks.
             if justified_round.is_none()
                 && prevotes.is_none()
-                && let Err(delay) = candidate.check_against_host(context)
+                && let Err(delay) = candidate.check_against_host(context, self.get_round())
             {
                 return Some(context.now + delay);
             }

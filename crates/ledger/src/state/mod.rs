@@ -90,7 +90,11 @@ impl State {
     pub fn from_origin(network: Arc<Network>, origin: &Origin) -> Result<Self, BlockError> {
         let voters = Arc::new(Voters::new(origin.record.roster.clone(), &KeyTable::new()));
         let mut overview = Overview {
-            header: Header { network_id: network.id(), ..Header::default() },
+            header: Header {
+                network_id: network.id(),
+                complete_start: origin.complete_start,
+                ..Header::default()
+            },
             hash: hash_value(&(b"coreguard_ledger_origin", network.id(), voters.hash())),
             listed: Arc::default(),
             cores: vec![Arc::default(); network.parameters().core_count().into()],

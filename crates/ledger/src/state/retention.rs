@@ -41,24 +41,44 @@ impl Mark {
     }
 }
 
-/// The ledger's time, less what it has gained on the running time within one retention period.
+/// Tells which slots are younger than one retention period, and which are younger than two.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Encode, Decode)]
-pub struct RetentionMarks {
-    /// In ascending order of both running time and extrapolated time.
-    marks: Vec<Mark>,
-}
+pub struct RetentionMarks([Marks; 2]);
 
 impl RetentionMarks {
     pub fn new(retention_time_ms: u64) -> Self {
-        Self { marks: vec![Mark { running_ms: 0, time_ms: retention_time_ms }] }
+        let marks = Marks(vec![Mark { running_ms: 0, time_ms: retention_time_ms }]);
+        Self([marks.clone(), marks])
     }
 
-    /// Notes a new header's times, and returns the first slot whose retention has not ended.
-    pub fn advance(&mut self, parameters: &Parameters, running_ms: u64, time_ms: u64) -> Slot {
-        let (marks, slot_ms) = (&mut self.marks, u64::from(parameters.slot_ms));
+    /// Notes a new header's times, and returns its `retained_start` and `history_start`.
+    pub fn advance(&mut self, parameters: &Parameters, running_ms: u64, time_ms: u64) -> [Slot; 2] {
+        let [first, second] = &mut self.0;
+        [(first, 1), (second, 2)].map(|(marks, period_count)| {
+            marks.advance(parameters, period_count, running_ms, time_ms)
+        })
+    }
+}
+
+/// The ledger's time, less what it has gained on the running time within some retention periods. The
+/// marks ascend in both running time and extrapolated time.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Encode, Decode)]
+struct Marks(Vec<Mark>);
+
+impl Marks {
+    /// Returns the first slot that is younger than `period_count` retention periods.
+    fn advance(
+        &mut self,
+        parameters: &Parameters,
+        period_count: u64,
+        running_ms: u64,
+        time_ms: u64,
+    ) -> Slot {
+        let (marks, slot_ms) = (&mut self.0, u64::from(parameters.slot_ms));
         let get_time = |mark: &Mark| mark.extrapolate_time(running_ms);
         // A mark protects the packages that were anchored before the next mark.
-        let lifetime_ms = slot_ms * u64::from(parameters.get_expiry_slot(MAX_STEP_INTERVALS));
+        let lifetime_ms =
+            period_count * slot_ms * u64::from(parameters.get_expiry_slot(MAX_STEP_INTERVALS));
         while marks.get(1).is_some_and(|next| running_ms - next.running_ms > lifetime_ms) {
             marks.remove(0);
         }
@@ -74,6 +94,7 @@ impl RetentionMarks {
             marks.push(Mark { running_ms, time_ms });
         }
         let retention_time = Duration::from_millis(get_time(&marks[0]).min(time_ms));
-        parameters.get_oldest_retained_anchor(parameters.get_slot(retention_time))
+        let slot = parameters.get_slot(retention_time);
+        (0..period_count).fold(slot, |slot, _| parameters.get_oldest_retained_anchor(slot))
     }
 }

@@ -106,13 +106,15 @@ impl State {
             return Err(BlockError::Time);
         }
         let mut overview = self.overview.clone();
-        let retained_start = overview.marks.advance(parameters, running_ms, time_ms);
+        let [retained_start, history_start] =
+            overview.marks.advance(parameters, running_ms, time_ms);
         overview.header = Header {
             height: parent.height + 1,
             parent_hash: self.hash(),
             time_ms,
             running_ms,
             retained_start: retained_start.max(parent.retained_start),
+            history_start: history_start.max(parent.history_start),
             voter_epoch: self.overview.get_next_voter_epoch(parameters),
             ..*parent
         };

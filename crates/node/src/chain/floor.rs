@@ -169,7 +169,6 @@ impl FloorKeeper {
         let this = Arc::new(Self { chain, peers, files, proven_floor, resume_floor });
         supervisor.spawn_service("time floor", this.clone().follow_peers());
         supervisor.spawn_service("time of later rosters", this.clone().follow_later_rosters());
-        supervisor.spawn_service("retention time", this.peers.clone().follow_retention_times());
         supervisor.spawn_service("time floor storage", this.clone().save_periodically());
         this
     }

@@ -6,8 +6,7 @@
 //! | `clock` | Compares the clock with those of peers |
 //! | `floor` | Keeps the time from going back |
 //! | `later_rosters` | Decides whether the validators of later epochs prove a floor |
-//! | `retention` | Counts the running time, without which no data is deleted |
-//! | `retention_poll` | Takes missed running time from peers |
+//! | `retention` | Reads from the ledger's head which slots are retained |
 //! | `schedule` | Follows and serves the schedule records, and keeps the mesh current |
 //! | `schedule_comparison` | Replaces a record that two thirds of the validators contradict |
 //! | `schedule_log` | Keeps the records on disk |
@@ -19,7 +18,6 @@ mod floor;
 mod later_rosters;
 mod peers;
 mod retention;
-mod retention_poll;
 mod schedule;
 mod schedule_comparison;
 mod schedule_log;
@@ -32,7 +30,6 @@ use coreguard_protocol::{
     Schedule, Slot, ValIndex, Validator, VerifiedGuarantee, codec::Encode,
 };
 use coreguard_runtime::{Clock, FlooredClock};
-use parking_lot::Mutex;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use tokio::time::Instant;
@@ -42,7 +39,7 @@ pub use self::{
     clock::ClockChecker,
     floor::{FloorKeeper, SavedFloor},
     peers::{Peers, RosterConnections},
-    retention::RetentionClock,
+    retention::load_earlier_retention_time,
     schedule::ScheduleFollower,
     schedule_log::ScheduleLog,
 };
@@ -62,7 +59,7 @@ pub struct Chain {
     pub ledger_probe: Option<Arc<dyn LedgerProbe>>,
     start_instant: Instant,
     clock: Arc<FlooredClock>,
-    retention_clock: Mutex<RetentionClock>,
+    earlier_retention_time: Duration,
     random_seed: Hash,
 }
 
@@ -70,6 +67,7 @@ impl Chain {
     pub fn new(
         schedule: Arc<Schedule>,
         clock: Arc<FlooredClock>,
+        earlier_retention_time: Duration,
         own_key: Public,
         random_seed: Hash,
         ledger_probe: Option<Arc<dyn LedgerProbe>>,
@@ -83,7 +81,7 @@ impl Chain {
             ledger_probe,
             start_instant: Instant::now(),
             clock,
-            retention_clock: Mutex::default(),
+            earlier_retention_time,
             random_seed,
         }
     }
@@ -110,11 +108,6 @@ impl Chain {
         }
     }
 
-    /// Returns the time up to which retention has elapsed by this validator's running time.
-    pub fn get_retention_time(&self) -> Option<Duration> {
-        self.retention_clock.lock().get_time()
-    }
-
     /// Returns the clock of [`Self::now`].
     pub fn get_clock(&self) -> Arc<dyn Clock> {
         self.clock.clone()
@@ -137,15 +130,9 @@ impl Chain {
         slot.map_or(0, |slot| self.parameters().get_oldest_retained_anchor(slot))
     }
 
-    /// Returns the anchor slot before which retention has ended both by a time that two thirds
-    /// confirm and by the running time.
+    /// As [`Self::get_retained_start`].
     pub fn get_deletable_anchor_end(&self) -> Slot {
-        // Nobody can confirm a time after the schedule's retention, so the local clock stands in.
-        let time = (self.agreement.get_expiry_time())
-            .or_else(|| self.is_schedule_expired().then(|| self.now()));
-        let times = time.zip(self.get_retention_time());
-        let slot = times.map(|(time, limit)| self.get_earliest_slot(time.min(limit)));
-        slot.map_or(0, |slot| self.parameters().get_oldest_retained_anchor(slot))
+        self.get_retained_start()
     }
 
     /// Returns whether the local clock is past the retention of the last known record's packages.

@@ -206,12 +206,10 @@ impl Synchronizer {
         let first_incomplete = first_undecided
             .max(self.chain.get_expired_anchor_end())
             .min(summary.first_missing_anchor);
-        let skipped_slots = self.custody.get_unanswered_slots();
         CustodyStatus {
-            complete_anchor_end: skipped_slots.clone().take(1).fold(first_incomplete, Slot::min),
+            complete_anchor_end: first_incomplete,
             unsynced_slot_count: unsynced_end.saturating_sub(oldest_anchor)
-                + unsure_slots.range(unsynced_end..).count() as Slot
-                + skipped_slots.len() as Slot,
+                + unsure_slots.range(unsynced_end..).count() as Slot,
             missing_shard_count: summary.missing_count as u64,
             unrecoverable_shard_count: summary.unrecoverable_count as u64,
             is_disk_failing: self.custody.catalog.get_stats().is_failing,
@@ -235,7 +233,6 @@ impl Synchronizer {
         let summary = self.inventory.state.lock().summary.filter(|_| is_indexed);
         let mut ranges = self.inventory.cover_incomplete_slots(MAX_INCOMPLETE_RANGE_COUNT - 2);
         ranges.push(summary.map_or(0..Slot::MAX, |_| unsynced_slots));
-        ranges.push(self.custody.get_unanswered_slots());
         let (oldest_anchor, end) = (self.get_oldest_anchor(), slot.saturating_add(1));
         let ranges =
             ranges.into_iter().map(|each| each.start.max(oldest_anchor)..each.end.min(end));

@@ -35,7 +35,6 @@ mod ingest;
 mod inheritance;
 mod inventory;
 mod maintenance;
-mod overtaken;
 mod parents;
 mod progress;
 mod quarantine;
@@ -48,7 +47,6 @@ mod restoration;
 mod retirement;
 mod revalidation;
 mod revision;
-mod root_repair;
 mod saved_scan;
 mod seals;
 mod synchronizer;
@@ -61,7 +59,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use bytes::Bytes;
 use coreguard_coding::Exports;
 use coreguard_protocol::{
-    SegmentTreeRoot, Tenure, VerifiedGuarantee, WorkPackageHash,
+    SegmentTreeRoot, Slot, Tenure, VerifiedGuarantee, WorkPackageHash,
     messages::{GuaranteeKey, ListPosition},
 };
 use coreguard_recovery::{LocalSource, RefinedPackage};
@@ -70,8 +68,7 @@ use parking_lot::Mutex;
 use tokio::time::sleep;
 
 use self::{
-    awaited::AwaitedShards, cache::PackageCache, ingest::Ingest, overtaken::SkippedSlots,
-    release::Releases, seals::Closure,
+    awaited::AwaitedShards, cache::PackageCache, ingest::Ingest, release::Releases, seals::Closure,
 };
 pub use self::{
     backlog::{Backlog, MissingShard, RepairFailure},
@@ -110,10 +107,6 @@ impl DataDirectory {
         let progress = SyncProgress::load(&files, if store.is_indexed() { settled_end } else { 0 });
         Ok(Self { progress, closure, unverified_checkpoint, files, signing_log, store })
     }
-
-    pub fn has_records(&self) -> bool {
-        !self.store.get_anchor_slots().is_empty() || !self.store.is_indexed()
-    }
 }
 
 pub struct Custody {
@@ -124,7 +117,6 @@ pub struct Custody {
     pub awaited_shards: AwaitedShards,
     pub progress: Arc<SyncProgress>,
     releases: Releases,
-    skipped_slots: SkippedSlots,
     /// The stored guarantees that `revalidation` has found invalid under the current schedule.
     invalid_guarantees: Mutex<BTreeSet<ListPosition>>,
     chain: Arc<Chain>,
@@ -153,7 +145,6 @@ impl Custody {
                 supervisor,
             ),
             releases: Releases::load(catalog.store.files().clone()),
-            skipped_slots: SkippedSlots::load(catalog.store.files(), &seals.get_closure()),
             invalid_guarantees: Mutex::default(),
             catalog,
             seals,
@@ -186,6 +177,10 @@ impl LocalSource for Custody {
     fn is_synced(&self) -> bool {
         self.progress.get_first_synced_anchor(self.chain.get_current_slot()) == 0
             && self.catalog.check_index().is_ok()
+    }
+
+    fn get_retention_slot(&self) -> Slot {
+        self.chain.get_retention_slot()
     }
 
     fn get_queueing_delay(&self) -> Duration {

@@ -12,7 +12,6 @@ use rand::{Rng, seq::IteratorRandom};
 use tokio::sync::{Notify, watch};
 
 pub const SWEEP_STATE: &str = "sweep-slot";
-pub const ROOT_REPAIR_STATE: &str = "root-repair-pending";
 /// A node whose listings are further behind may have missed guarantees, as in a partition.
 const MAX_RECENT_LAG_SLOTS: Slot = 6;
 /// Builders repeat their requests, so further ones are only delayed.
@@ -26,8 +25,6 @@ pub struct SyncProgress {
     pub(super) announced_slots: SlotQueue,
     /// Where the previous run's sweep would have continued.
     pub(super) saved_sweep_cursor: Slot,
-    /// Whether the previous run ended before its repair of expired roots did.
-    pub(super) is_root_repair_pending: bool,
 }
 
 #[derive(Default)]
@@ -100,7 +97,6 @@ impl SyncProgress {
             awaited_slots: SlotQueue::default(),
             announced_slots: SlotQueue::default(),
             saved_sweep_cursor: load_state(files, SWEEP_STATE).unwrap_or(0),
-            is_root_repair_pending: load_state(files, ROOT_REPAIR_STATE).unwrap_or(false),
         }
     }
 

@@ -197,7 +197,7 @@ impl Retirement {
         let (store, chain) = (self.catalog.store.clone(), self.chain.clone());
         let Successor { index, tenure_end, .. } = *successor;
         let list_missing = move || {
-            let anchors = chain.get_deletable_anchor_end().min(tenure_end)..tenure_end;
+            let anchors = chain.get_retained_start().min(tenure_end)..tenure_end;
             store.list_missing(anchors, |core, shard_index| {
                 shard_index == chain.parameters().get_shard_index(core, index)
             })
@@ -309,7 +309,7 @@ impl Retirement {
         let chain = &*self.chain;
         // A clock that is ahead would end that epoch and the retention of a tenure early.
         let slot = chain.parameters().get_slot(chain.agreement.get_expiry_time()?);
-        let first_slot = chain.get_deletable_anchor_end();
+        let first_slot = chain.get_retained_start();
         let successors =
             Vec::from_iter((0..chain.parameters().validator_count).filter_map(|index| {
                 let tenures = list_tenures_since(chain, index, first_slot, slot);
@@ -346,8 +346,7 @@ impl Retirement {
                 }
                 HandoverReply::GuaranteeMissing(position)
                     if statement.positions.contains(&position)
-                        && (self.is_excluded(position).await
-                            || self.peers.has_expired_without_holders(position).await) =>
+                        && self.is_excluded(position).await =>
                 {
                     self.excluded.lock().insert(position);
                 }

@@ -5,7 +5,6 @@
 //! | `recent` | Copies the newest guarantees from a few peers |
 //! | `admission` | Stores the older ones that the validators' seals admit, and closes their slots |
 //! | `history` | Schedules that |
-//! | `overtaken` | Stores those of slots that expired before they closed, but are not deletable yet |
 //! | `revision` | Withdraws a report that can get no certificate, or reverses an exclusion |
 //! | `restoration` | Reverses the withdrawal of a report whose shards a quorum stores |
 //! | `revalidation` | Replaces the guarantees that were stored under a replaced schedule record |
@@ -20,7 +19,6 @@
 //! | `bandwidth` | Enforces `repair_mbit` |
 //! | `recoverability` | Finds the shards that nobody can supply |
 //! | `parents` | Keeps some of the packages whose hashes stored reports name |
-//! | `root_repair` | Copies the missing roots of expired packages on which stored ones depend |
 //! | `maintenance` | Flushes, scrubs and expires the store |
 
 use std::sync::Arc;
@@ -52,8 +50,6 @@ impl Synchronizer {
         let this = Arc::new(self);
         supervisor.spawn_service("recent", this.clone().follow_recent());
         supervisor.spawn_service("history", this.clone().follow_history());
-        supervisor.spawn_service("skipped slots", this.clone().record_skipped_slots());
-        supervisor.spawn_service("overtaken reports", this.clone().copy_overtaken_reports());
         supervisor.spawn_service("awaited slots", this.clone().serve_awaited_slots());
         supervisor.spawn_service("restoration", this.clone().poll_withdrawn());
         supervisor.spawn_service("inheritance", this.clone().follow_takeovers());
@@ -63,7 +59,6 @@ impl Synchronizer {
         supervisor.spawn_service("certification", this.clone().count_certified());
         supervisor.spawn_service("recoverability", this.clone().poll_holders());
         supervisor.spawn_service("parents", this.clone().keep_parents());
-        supervisor.spawn_service("root repair", this.clone().repair_expired_roots());
         supervisor.spawn_service("revalidation", this.clone().revalidate_guarantees());
         supervisor.spawn_service("store maintenance", this.clone().maintain_store());
         this

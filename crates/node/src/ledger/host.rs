@@ -23,13 +23,17 @@ impl Host for Ledger {
 
     fn get_origin(&self) -> Option<Origin> {
         let chain = &self.handles.peers.chain;
-        let slot = chain.parameters().get_slot(chain.agreement.get_steady_time()?);
+        let time = chain.agreement.get_steady_time()?;
+        let slot = chain.parameters().get_slot(time);
         let epoch = chain.get_latest_epoch(chain.parameters().get_epoch_index(slot));
         let record = chain.schedule.find_record(epoch.index())?;
+        let first_stored_anchor = self.handles.custody.catalog.get_first_stored_anchor();
+        let retention_time = chain.get_origin_retention_time(time, first_stored_anchor);
         Some(Origin {
             authority: chain.schedule.get_signer(record.epochs().end),
             record,
-            retention_time_ms: chain.get_retention_time().unwrap_or_default().as_millis() as u64,
+            retention_time_ms: retention_time.as_millis() as u64,
+            complete_start: chain.parameters().get_oldest_retained_anchor(slot),
         })
     }
 

@@ -21,6 +21,8 @@ use crate::{
 
 /// A job ends early once its messages are this long, so that they need no memory reservation.
 const MAX_BATCH_LEN: usize = 64 << 10;
+/// A reader's `retained_start` may be ahead of this validator's by this much.
+const HEAD_LEAD_SLOTS: Slot = 1;
 
 impl Reads {
     /// Serves CE 136.
@@ -104,10 +106,9 @@ impl Reads {
         if keys.len() > MAX_EXPIRED_KEYS {
             return Err(Reason::Oversize.into());
         }
-        // The reader's clock may already be in the next slot.
-        let slot = self.chain.get_current_slot().saturating_add(1);
-        let (end, read) =
-            (self.chain.parameters().get_oldest_retained_anchor(slot), self.start_read(call));
+        // The reader's head may be later.
+        let end = self.chain.get_retained_start().saturating_add(HEAD_LEAD_SLOTS);
+        let read = self.start_read(call);
         let roots = read.run_job(move |catalog| catalog.find_expired_roots(&keys, end)).await?;
         read.reply(&roots).await
     }
@@ -133,9 +134,8 @@ impl Reads {
         for batch in packages.chunks(LOOKUPS_PER_JOB) {
             let (batch, chain) = (batch.to_vec(), self.chain.clone());
             let job = read.run_job(move |catalog| {
-                // The next slot may start during this job.
-                let slot = chain.get_current_slot().saturating_add(1);
-                let oldest_retained = chain.parameters().get_oldest_retained_anchor(slot);
+                // The head may advance during this job.
+                let oldest_retained = chain.get_retained_start().saturating_add(1);
                 catalog.check_repeated_hashes(&batch, oldest_retained)
             });
             flags.extend(job.await?);
@@ -163,11 +163,8 @@ impl Reads {
         let (progress, slot) = (&self.custody.progress, self.chain.get_current_slot());
         // A round publishes its unsure reports before its progress, so that is read first.
         let compared_start = progress.get_compared_start(slot).filter(|_| !is_validator);
-        // Without a quorum, a further compared slot expires undecided in every slot.
-        let uncompared = anchors.start..anchors.end.min(compared_start.unwrap_or(Slot::MAX));
         Ok((compared_start.is_some() || progress.is_synced(anchors.clone(), slot))
             && (is_validator || !self.custody.seals.has_unclosed_predecessor_slots(&anchors))
-            && (is_validator || !self.custody.has_unanswered_slots(&uncompared))
             && !self.custody.seals.has_unsure(anchors)
             && self.custody.seals.knows_history()
             && self.custody.catalog.check_index().is_ok())

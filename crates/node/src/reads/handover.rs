@@ -72,7 +72,7 @@ impl Reads {
         let seals = self.custody.seals.clone();
         let verify = move |catalog: &Catalog| {
             // Neither a jump of the network's time nor one of the clocksource advances this.
-            let first_anchor = chain.get_deletable_anchor_end();
+            let first_anchor = chain.get_retained_start();
             catalog.verify_handover(chain.parameters(), &seals, statement, first_anchor)
         };
         let reply = match read.run_job(verify).await? {

@@ -135,7 +135,7 @@ impl<M: Method> Read<'_, M> {
     /// Returns the oldest anchor slot whose shards are served. A client gets no deletable shard, however
     /// long later entries keep its section. A validator does, since it repairs what its peers list.
     fn get_first_served_anchor(&self) -> Slot {
-        if self.call.request.is_validator { 0 } else { self.reads.chain.get_deletable_anchor_end() }
+        if self.call.request.is_validator { 0 } else { self.reads.chain.get_retained_start() }
     }
 
     /// See [`Quota::reserve_memory`].

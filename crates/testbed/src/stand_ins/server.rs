@@ -157,7 +157,6 @@ impl StandIns {
                 let time_ms = get_timestamp() / 1_000;
                 vec![encode(&NetworkTime { time_ms, floor_ms: time_ms })]
             }
-            kind::GET_RETENTION_TIME => vec![encode(&Some(get_timestamp() / 1_000))],
             // Stand-ins neither vote nor rebuild packages, so a sample has no ledger or repairer.
             kind::LEDGER | kind::REPAIR_SHARDS => bail!(Reason::Unsupported),
             kind::GET_PROCESS_INFO => {

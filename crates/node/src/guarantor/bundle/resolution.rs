@@ -82,13 +82,13 @@ async fn find_retained_guarantees(
             *guarantees = vec![correct.ok_or(Reason::Disputed)?];
         }
     }
-    let slot = transfer.chain.get_current_slot();
+    let retained_start = transfer.chain.get_retained_start();
     (found.into_iter())
         .map(|mut guarantees| {
             if guarantees.is_empty() {
                 return Err(Reason::UnknownRoot);
             }
-            guarantees.retain(|guarantee| !guarantee.is_expired(transfer.chain.parameters(), slot));
+            guarantees.retain(|guarantee| guarantee.anchor_slot() >= retained_start);
             if guarantees.is_empty() { Err(Reason::Expired) } else { Ok(guarantees) }
         })
         .collect()

@@ -163,7 +163,7 @@ impl EventStore {
     fn get_kept_slots(&self) -> (Slot, Slot) {
         let header = self.memory.read().head.as_ref().map(|head| head.header).unwrap_or_default();
         let head_slot = self.parameters.get_slot(Duration::from_millis(header.time_ms));
-        (head_slot, header.retained_start.saturating_sub(self.parameters.retention_slots))
+        (head_slot, header.history_start)
     }
 
     /// Removes the expired files, and writes the buffered events. After an error, they stay buffered.

@@ -45,7 +45,6 @@ impl Target {
         vec![match stream_kind {
             kind::GET_NODE_STATUS
             | kind::GET_NETWORK_TIME
-            | kind::GET_RETENTION_TIME
             | kind::GET_CUSTODY_STATUS
             | kind::GET_REPAIR_STATUS
             | kind::CHECK_MAY_STOP
