@@ -85,6 +85,11 @@ pub enum Error {
         to_hex(.0)
     )]
     Overtaken(WorkPackageHash),
+    #[error(
+        "no validator has supplied the ledger's head or the requested events; the ledger may not \
+         have started, or the validators may be syncing"
+    )]
+    LedgerUnavailable,
     #[error("the cursor is damaged, or is not a follower's cursor")]
     InvalidCursor,
     #[error("the cursor belongs to another network")]

@@ -36,8 +36,10 @@ pub use compact::CompactBlock;
 pub use entry::{Entry, Status};
 pub use event::{Event, EventKind};
 pub use history::{
-    CoreHistory, EventProof, EventRange, EventSource, EventTrees, InvalidProof, Outcome,
-    RangeProof, SlotEvents, Span, SummaryProof,
+    CertifiedHeader, CoreEvents, CoreHistory, EventProof, EventRange, EventSource, EventTrees,
+    InvalidProof, MAX_READ_ENTRIES, MAX_READ_EVENTS, MAX_READ_RANGES, MAX_READ_REPLY_LEN,
+    MAX_READ_WAIT_MS, Outcome, RangeAnswer, RangeProof, RangeQuery, RangeStart, Read, ReadAnswer,
+    ReadQuery, ReadReply, SlotEvents, Span, SummaryProof, VoterKeys,
 };
 pub use holdings::{Holdings, Permission, StatementDraft};
 pub use keys::{KeyAnnouncement, VoterSecret, VoterSignature};

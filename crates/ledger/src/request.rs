@@ -7,7 +7,7 @@ use coreguard_protocol::{
     codec::{Decode, Encode},
 };
 
-use crate::{CertifiedBlock, Entry, Envelope, Position, Snapshot};
+use crate::{CertifiedBlock, Entry, Envelope, Position, Read, Snapshot};
 
 /// The longest request, which is a whole block with the record of its origin.
 pub const MAX_REQUEST_LEN: usize = 4 << 20;
@@ -34,6 +34,8 @@ pub enum Request {
     GetInherited(Slot),
     /// The reply has an optional [`EventRange`](crate::EventRange) for each query.
     GetEvents(Vec<EventQuery>),
+    /// The only request that a client may send. The reply is a [`ReadReply`](crate::ReadReply).
+    Read(Read),
 }
 
 /// Asks for up to `max_count` events of `core` that directly precede the index `end`.

@@ -35,8 +35,8 @@ use self::{
     voter::{Decision, Voter},
 };
 use crate::{
-    BlockError, Certificate, CertifiedBlock, Envelope, Message, Origin, Position, Round, Snapshot,
-    State, Subject, Transition, VoterSecret,
+    BlockError, Certificate, CertifiedBlock, CertifiedHeader, Envelope, Message, Origin, Position,
+    Round, Snapshot, State, Subject, Transition, VoterSecret,
 };
 
 /// The longest message that waits for the next head. It admits a proposal of a full list, and bounds
@@ -140,6 +140,12 @@ impl Replica {
     pub fn create_snapshot(&self) -> Option<Snapshot> {
         let Some(Basis::Precommits(certificate)) = &self.basis else { return None };
         Some(self.view.state.read().as_ref()?.to_snapshot(*certificate.clone()))
+    }
+
+    /// Returns the head with its precommits, unless there is no block yet.
+    pub fn get_certified_header(&self) -> Option<CertifiedHeader> {
+        let Some(Basis::Precommits(certificate)) = &self.basis else { return None };
+        Some(CertifiedHeader::new(*self.view.state.read().as_ref()?.header(), certificate))
     }
 
     /// Returns records that have the effect of all records so far.

@@ -22,7 +22,7 @@ pub use self::{
     transition::{Draft, Transition},
 };
 use crate::{
-    BlockError, CoreSummary, Entry, EventTrees, Header, Origin, Status, Voters,
+    BlockError, CoreSummary, Entry, EventTrees, Header, KeyAnnouncement, Origin, Status, Voters,
     tree::{CoreState, compute_summaries_root, hash_value},
     voters::KeyTable,
 };
@@ -172,6 +172,12 @@ impl State {
     /// Returns the head with the peaks of each core's events.
     pub fn get_event_trees(&self) -> EventTrees {
         EventTrees { header: self.overview.header, cores: self.overview.cores.clone() }
+    }
+
+    /// Returns a function that lists the BLS keys of the head's voters and of the next block's.
+    pub fn share_announcements(&self) -> impl Fn() -> Vec<KeyAnnouncement> + use<> {
+        let keys = self.overview.keys.clone();
+        move || keys.values().map(|key| key.announcement.clone()).collect()
     }
 
     /// Returns the status of `entry`.

@@ -139,6 +139,11 @@ impl Driver {
     fn publish_effects(&self, Effects { mut messages, sync_peers, blocks, .. }: Effects) {
         let ledger = &self.ledger;
         ledger.round.store(self.replica.get_round(), Ordering::Relaxed);
+        if ledger.has_unpublished_head()
+            && let Some(head) = self.replica.get_certified_header()
+        {
+            ledger.publish_head(head);
+        }
         if self.is_log_behind {
             messages.retain(|(_, envelope)| matches!(envelope.message, Message::Status(_)));
         }

@@ -5,6 +5,7 @@
 //! | `driver` | The one task that owns the replica: feeds it, logs its records and sends its messages |
 //! | `host` | What the replica reads from the clock, the schedule and the store |
 //! | `server` | Serves CE 226 |
+//! | `reads` | Serves the head and proofs of events to any client |
 //! | `sync` | Confirms the head after a start, and fetches blocks and snapshots |
 //! | `events` | Stores the events, and fetches the missing ones |
 //! | `holdings` | Finds the shards that the store had before the start, and those of a predecessor |
@@ -13,6 +14,7 @@ mod driver;
 mod events;
 mod holdings;
 mod host;
+mod reads;
 mod server;
 mod sync;
 
@@ -117,6 +119,9 @@ pub struct Ledger {
     missing_event_count: AtomicU64,
     /// Events are read for one peer at a time.
     event_replies: Semaphore,
+    /// As `queries`, for events, whose replies are sent at the lowest priority.
+    event_queries: PeerTurns,
+    reads: reads::Reads,
 }
 
 impl Ledger {
@@ -137,6 +142,8 @@ impl Ledger {
             flush_signal: Notify::new(),
             missing_event_count: AtomicU64::default(),
             event_replies: Semaphore::new(1),
+            event_queries: PeerTurns::default(),
+            reads: reads::Reads::default(),
         });
         let supervisor = &this.handles.supervisor;
         supervisor.spawn_service("ledger", Driver::run(this.clone(), secret, receiver));

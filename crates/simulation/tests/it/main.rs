@@ -28,6 +28,7 @@ mod large_faults;
 mod late_guarantees;
 mod ledger;
 mod ledger_events;
+mod ledger_reads;
 mod outcomes;
 mod overload;
 mod peer_budgets;
