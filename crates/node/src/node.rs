@@ -74,8 +74,7 @@ pub struct Status {
     pub validator_index: Option<ValIndex>,
     /// Whether it signs nothing until its clock and history are checked.
     pub is_syncing: bool,
-    /// Whether it compares its closed slots with peers after an upgrade or a restore. Until then, it
-    /// calls no package unknown.
+    /// Whether it rebuilds a lost index. Until then, it calls no package unknown.
     pub is_checking_history: bool,
     /// Whether it sheds load, because it is short of CPU time or its disk has stalled.
     pub is_overloaded: bool,
@@ -223,9 +222,10 @@ impl Node {
             Some(custody.clone()),
             recovery_config,
         );
-        let retirement = Retirement::start(peers.clone(), custody.catalog.clone(), &supervisor);
+        let retirement = Retirement::start(peers.clone(), &custody, ledger.clone(), &supervisor);
         let synchronizer = Synchronizer {
             custody: custody.clone(),
+            ledger: ledger.clone(),
             chain: chain.clone(),
             peers: peers.clone(),
             recovery: recovery.clone(),
@@ -363,7 +363,7 @@ impl Node {
             slot: chain.get_current_slot(),
             validator_index: chain.get_own_index(),
             is_syncing: sync.first_signable_anchor.is_none(),
-            is_checking_history: custody.is_checking_history(),
+            is_checking_history: !custody.catalog.is_indexed(),
             is_overloaded: self.load.is_overloaded(),
             queueing_delay: self.load.get_queueing_delay(),
             core_queues: self.server.guarantor.list_core_queues(),

@@ -18,7 +18,7 @@ use tokio::time::sleep;
 
 use crate::{
     chain::Chain,
-    custody::{AssurableShard, Custody, Seals, SyncProgress, VerifiedHandover},
+    custody::{AssurableShard, Custody, SyncProgress, VerifiedHandover},
     request::RequestError,
     timing::SYNCING_RETRY_DELAY,
 };
@@ -32,20 +32,12 @@ pub struct Signer {
     log: Arc<SigningLog>,
     chain: Arc<Chain>,
     progress: Arc<SyncProgress>,
-    seals: Arc<Seals>,
 }
 
 impl Signer {
     pub fn new(seed: Seed, log: Arc<SigningLog>, chain: Arc<Chain>, custody: &Custody) -> Self {
         let (key, ticket_key) = (seed.derive_signing_key(), seed.derive_keyset().bandersnatch);
-        Self {
-            key,
-            ticket_key,
-            log,
-            chain,
-            progress: custody.progress.clone(),
-            seals: custody.seals.clone(),
-        }
+        Self { key, ticket_key, log, chain, progress: custody.progress.clone() }
     }
 
     /// Returns the oldest anchor that may be signed without a log entry, or refuses while syncing.
@@ -119,9 +111,6 @@ impl Signer {
         chain.get_epoch_at(slot).ok_or(Reason::UnknownEpoch)?;
         if guarantee.anchor_slot() < chain.get_retained_start() {
             return Err(Reason::Expired.into());
-        }
-        if !self.seals.may_assure(guarantee.into()) {
-            return Err(Reason::NotSynced.into());
         }
         let permission = chain.ledger.request_assurance(guarantee.into(), chain.get_uptime());
         if let Some(probe) = &chain.ledger_probe {

@@ -26,8 +26,8 @@ use std::{ops::Range, sync::Arc, time::Duration};
 
 use coreguard_ledger::View;
 use coreguard_protocol::{
-    ChainView, Epoch, EpochIndex, Hash, MAX_CLOCK_SKEW, Network, Parameters, Public, Reason,
-    Schedule, Slot, ValIndex, Validator, VerifiedGuarantee, codec::Encode,
+    ChainView, Epoch, EpochIndex, Hash, Network, Parameters, Public, Reason, Schedule, Slot,
+    ValIndex, Validator, VerifiedGuarantee, codec::Encode,
 };
 use coreguard_runtime::{Clock, FlooredClock};
 use rand::SeedableRng;
@@ -43,10 +43,7 @@ pub use self::{
     schedule::ScheduleFollower,
     schedule_log::ScheduleLog,
 };
-use crate::{
-    LedgerProbe,
-    timing::{PEER_REQUEST_TIMEOUT, Timing},
-};
+use crate::{LedgerProbe, timing::Timing};
 
 /// The schedule and the slot clock, as one validator sees them.
 pub struct Chain {
@@ -115,24 +112,6 @@ impl Chain {
 
     pub fn get_current_slot(&self) -> Slot {
         self.parameters().get_slot(self.now())
-    }
-
-    /// Returns the earliest slot that the network can be in at `confirmed_time`, which can be ahead
-    /// by the allowed skew plus the confirmation's round trip.
-    pub fn get_earliest_slot(&self, confirmed_time: Duration) -> Slot {
-        let margin = PEER_REQUEST_TIMEOUT + MAX_CLOCK_SKEW;
-        self.parameters().get_slot(confirmed_time.saturating_sub(margin))
-    }
-
-    /// Returns the anchor slot before which retention has ended by a time that two thirds confirm.
-    pub fn get_expired_anchor_end(&self) -> Slot {
-        let slot = self.agreement.get_expiry_time().map(|time| self.get_earliest_slot(time));
-        slot.map_or(0, |slot| self.parameters().get_oldest_retained_anchor(slot))
-    }
-
-    /// As [`Self::get_retained_start`].
-    pub fn get_deletable_anchor_end(&self) -> Slot {
-        self.get_retained_start()
     }
 
     /// Returns whether the local clock is past the retention of the last known record's packages.

@@ -24,7 +24,7 @@ pub fn load_earlier_retention_time(
 ) -> Duration {
     // Releases before 0.3.0 deleted by their clock. After a rollback to one, the stored value is older.
     let last_run_time = match saved_floor.floor.is_zero() {
-        true => (directory.load_slot_before_seals(parameters))
+        true => (crate::migration::load_slot_before_seals(&directory.files, parameters))
             .map(|slot| parameters.get_slot_start(slot)),
         false => saved_floor.is_of_earlier_release.then_some(saved_floor.floor),
     };

@@ -9,19 +9,20 @@ use coreguard_protocol::{
     messages::{
         ExpiredKey, GuaranteeKey, HoldingsRequest, ListPosition, ListRequest,
         MAX_GUARANTEES_PER_KEY, MAX_HOLDINGS, MAX_LISTED_GUARANTEES, MAX_REQUESTED_POSITIONS,
-        SealScope, SegmentShardsRequest, ShardParts, ShardRequest, SurveyRequest,
+        SegmentShardsRequest, ShardParts, ShardRequest, SurveyRequest,
     },
 };
 use coreguard_store::{Key, Position, ShardData, Store, StoredRecord, Summary};
 use parking_lot::Mutex;
 
 use super::record::{AssurableShard, VerifiedShard, decode_guarantee, decode_proof};
-use crate::request::RequestError;
+use crate::{migration::UnclaimedReports, request::RequestError};
 
 #[derive(Clone)]
 pub struct Catalog {
     pub(super) store: Arc<Store>,
-    /// The checkpoint of the closed slots, if only the rebuilt index can show whether entries are lost.
+    pub(super) unclaimed: Arc<UnclaimedReports>,
+    /// The checkpoint of the saved cursor, if only the rebuilt index can show whether entries are lost.
     pub(super) unverified_checkpoint: Arc<Mutex<Option<Bytes>>>,
 }
 
@@ -35,6 +36,12 @@ impl Catalog {
     /// Returns false until a lost index is rebuilt and compared with its checkpoint. It does not block.
     pub fn is_indexed(&self) -> bool {
         self.store.is_indexed() && self.unverified_checkpoint.lock().is_none()
+    }
+
+    /// Returns whether the shard at `position` counts only if the ledger has certified its report. It
+    /// does not block.
+    pub fn is_unclaimed(&self, position: ListPosition) -> bool {
+        self.unclaimed.contains(position)
     }
 
     /// Returns whether the store can tell that it has no other record with `key` than those it finds.
@@ -158,6 +165,31 @@ impl Catalog {
         Ok(self.store.summarize_all(&positions)?)
     }
 
+    /// Returns whether the shard of each of `positions` is stored, and its report is not unclaimed.
+    pub fn check_shards(&self, positions: &[ListPosition]) -> Result<Vec<bool>, RequestError> {
+        self.check_index()?;
+        let claims =
+            positions.iter().zip(self.summarize_all(positions)?).map(|(&position, summary)| {
+                summary.is_some_and(|found| found.has_shard) && !self.is_unclaimed(position)
+            });
+        Ok(claims.collect())
+    }
+
+    /// Keeps the `positions` that the index lacks. Repair replaces a damaged guarantee, which it has.
+    pub(super) fn select_absent(
+        &self,
+        mut positions: BTreeSet<ListPosition>,
+    ) -> Result<BTreeSet<ListPosition>, RequestError> {
+        self.check_index()?;
+        for slot in BTreeSet::from_iter(positions.iter().map(|position| position.anchor_slot)) {
+            self.visit_summaries(slot..slot.saturating_add(1), &BTreeSet::new(), |entry| {
+                positions.remove(&to_list_position((entry.anchor_slot, entry.report_hash)));
+                true
+            })?;
+        }
+        Ok(positions)
+    }
+
     /// Returns the record that holds the requested shard.
     pub fn find_shard(&self, request: ShardRequest) -> Result<StoredRecord, RequestError> {
         for record in self.store.iterate_matches(Key::ErasureRoot(request.erasure_root.0), 0)? {
@@ -204,11 +236,15 @@ impl Catalog {
             .collect())
     }
 
-    /// Returns the whole listing of `scope`. Damage excludes no report.
-    pub(super) fn list_scope(&self, scope: &SealScope) -> Result<Vec<ListPosition>, RequestError> {
+    /// Returns the whole listing of `core` in `anchor_slots`. Damage excludes no report.
+    pub(super) fn list_core(
+        &self,
+        core: CoreIndex,
+        anchor_slots: Range<Slot>,
+    ) -> Result<Vec<ListPosition>, RequestError> {
         self.check_index()?;
         let mut positions = Vec::new();
-        self.visit_summaries(scope.anchor_slots.clone(), &scope.cores, |entry| {
+        self.visit_summaries(anchor_slots, &[core].into(), |entry| {
             positions.push(to_list_position((entry.anchor_slot, entry.report_hash)));
             true
         })?;

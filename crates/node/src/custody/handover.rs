@@ -14,16 +14,8 @@ impl Synchronizer {
     }
 
     /// Returns the other keys that held this validator's index during retention, newest first.
-    pub(super) fn list_predecessors(&self) -> Vec<Tenure> {
-        self.list_predecessors_since(self.get_oldest_anchor())
-    }
-
-    /// As [`Self::list_predecessors`], with the tenures that a jump of the network's time has overtaken.
     pub(super) fn list_storing_predecessors(&self) -> Vec<Tenure> {
-        self.list_predecessors_since(self.get_first_repaired_anchor())
-    }
-
-    fn list_predecessors_since(&self, first_slot: Slot) -> Vec<Tenure> {
+        let first_slot = self.chain.get_retained_start();
         let Some(own_index) = self.chain.get_own_index() else { return Vec::new() };
         let mut tenures =
             list_tenures_since(&*self.chain, own_index, first_slot, self.chain.get_current_slot());

@@ -11,7 +11,6 @@ use std::{
 pub use coreguard_protocol::get_group_quota;
 use coreguard_protocol::{
     CoreIndex, DISTRIBUTION_SLOTS, Parameters, Slot, VerifiedGuarantee, WorkReportHash,
-    messages::SealScope,
 };
 
 use super::{Catalog, decode_guarantee};
@@ -28,7 +27,7 @@ impl Catalog {
     ) -> Result<usize, RequestError> {
         let anchor_slots = rotation.start.saturating_sub(parameters.window_slots())..rotation.end;
         let mut report_count = 0;
-        for position in self.list_scope(&SealScope { anchor_slots, cores: [core].into() })? {
+        for position in self.list_core(core, anchor_slots)? {
             let guarantee = self.find_at(position)?.as_ref().map(decode_guarantee).transpose()?;
             let slot = guarantee.map_or(position.anchor_slot, |guarantee| guarantee.slot());
             report_count += usize::from(rotation.contains(&slot));

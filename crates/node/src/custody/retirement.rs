@@ -7,12 +7,9 @@
 
 use std::{collections::BTreeSet, ops::Range, sync::Arc, time::Duration};
 
-use coreguard_network::TrafficClass;
 use coreguard_protocol::{
     ChainView, Parameters, Reason, Slot, ValIndex, Validator, list_tenures_since,
-    messages::{
-        HandoverReply, HandoverStatement, ListPosition, MAX_REQUESTED_POSITIONS, SealScope,
-    },
+    messages::{HandoverReply, HandoverStatement, ListPosition, MAX_REQUESTED_POSITIONS},
 };
 use coreguard_request::{
     Fanout,
@@ -20,7 +17,6 @@ use coreguard_request::{
         CheckMayStop, CheckShards, ConfirmHandover, FinishHandover, GetCustodyStatus,
         GetProcessInfo,
     },
-    seals::{SealReader, SealTally, SlotVotes},
 };
 use coreguard_runtime::{Backoff, Pool, run_blocking};
 use parking_lot::Mutex;
@@ -30,14 +26,12 @@ use tokio::{
 };
 
 use super::{
-    Catalog,
-    catalog::to_list_position,
-    release::Releases,
-    revision::CONCURRENT_QUERY_COUNT,
-    seals::{Closure, Seals},
+    Catalog, Custody, SyncProgress, catalog::to_list_position, recoverability::Verdict,
+    release::Releases, synchronizer::CONCURRENT_QUERY_COUNT,
 };
 use crate::{
     chain::{Chain, Peers},
+    ledger::Ledger,
     request::{Call, RequestError},
     supervisor::Supervisor,
 };
@@ -64,7 +58,6 @@ impl Catalog {
     pub fn verify_handover(
         &self,
         parameters: &Parameters,
-        seals: &Seals,
         statement: HandoverStatement,
         first_anchor: Slot,
     ) -> Result<Result<VerifiedHandover, HandoverReply>, RequestError> {
@@ -77,10 +70,7 @@ impl Catalog {
                 self.list_held(parameters, statement.validator, anchors, None, usize::MAX)?;
             let missing = group.iter().find(|position| held.binary_search(position).is_err());
             if let Some(&position) = missing.filter(|_| slot >= first_anchor) {
-                return Ok(Err(match self.find_at(position)? {
-                    Some(_) if !seals.is_withdrawn(position) => HandoverReply::ShardMissing,
-                    _ => HandoverReply::GuaranteeMissing(position),
-                }));
+                return Ok(Err(HandoverReply::GuaranteeMissing(position)));
             }
         }
         Ok(Ok(VerifiedHandover(statement)))
@@ -117,7 +107,9 @@ pub struct Retirement {
     chain: Arc<Chain>,
     peers: Peers,
     catalog: Catalog,
-    /// The stored reports that a quorum is known to have excluded.
+    progress: Arc<SyncProgress>,
+    ledger: Arc<Ledger>,
+    /// The stored reports that are known to be uncertified for good.
     excluded: Mutex<BTreeSet<ListPosition>>,
     pass_requested: Notify,
     /// When the last finished pass started, and its successors if they confirmed every shard.
@@ -127,11 +119,18 @@ pub struct Retirement {
 }
 
 impl Retirement {
-    pub fn start(peers: Peers, catalog: Catalog, supervisor: &Supervisor) -> Arc<Self> {
+    pub fn start(
+        peers: Peers,
+        custody: &Custody,
+        ledger: Arc<Ledger>,
+        supervisor: &Supervisor,
+    ) -> Arc<Self> {
         let this = Arc::new(Self {
             chain: peers.chain.clone(),
             peers,
-            catalog,
+            catalog: custody.catalog.clone(),
+            progress: custody.progress.clone(),
+            ledger,
             excluded: Mutex::default(),
             pass_requested: Notify::new(),
             last_pass: watch::Sender::new((Instant::now(), None)),
@@ -181,9 +180,10 @@ impl Retirement {
     async fn has_tenure_data(&self, successor: &Successor) -> Result<bool, RequestError> {
         let (catalog, chain) = (self.catalog.clone(), self.chain.clone());
         let Successor { index, tenure_end, .. } = *successor;
+        let closed_end = self.progress.get_closed_end();
         run_blocking(Pool::Background, move || {
-            let (parameters, closure) = (chain.parameters(), Closure::load(catalog.store.files()));
-            Ok(closure.closed_end >= parameters.get_settled_anchor_end(tenure_end)
+            let parameters = chain.parameters();
+            Ok(closed_end >= parameters.get_settled_anchor_end(tenure_end)
                 && !catalog.list_held(parameters, index, 0..tenure_end, None, 1)?.is_empty())
         })
         .await
@@ -369,25 +369,11 @@ impl Retirement {
         Err(Reason::Timeout.into())
     }
 
-    /// Returns whether the seals of a quorum of the current validators exclude `position`.
-    async fn is_excluded(&self, ListPosition { anchor_slot, report_hash }: ListPosition) -> bool {
-        let parameters = self.chain.parameters();
-        let scope =
-            SealScope::new(parameters, anchor_slot..anchor_slot.saturating_add(1), BTreeSet::new());
-        let reader =
-            SealReader::new(&self.peers.endpoint, TrafficClass::Background, parameters, scope);
-        let count_votes = |tally: &SealTally| {
-            let SlotVotes { unlisted, listed, .. } = tally.count_votes(anchor_slot);
-            listed.get(&report_hash).copied().unwrap_or(unlisted)
-        };
-        let epoch =
-            self.chain.get_latest_epoch(parameters.get_epoch_index(self.chain.get_current_slot()));
-        let queries = Vec::from_iter(
-            (epoch.roster().validators.iter())
-                .map(|validator| reader.query_index(validator.to_peer(), &[])),
-        );
-        let is_known = |tally: &SealTally| count_votes(tally).is_exclusion_known(parameters);
-        reader.run(queries, parameters.confirmation_threshold(), is_known).await;
-        count_votes(&reader.into_tally()).is_excluded_by_quorum(parameters)
+    /// Returns whether the ledger has decided against the stored report at `position`.
+    async fn is_excluded(&self, position: ListPosition) -> bool {
+        let (catalog, ledger) = (self.catalog.clone(), self.ledger.clone());
+        let outcome =
+            run_blocking(Pool::Background, move || catalog.find_outcome(&ledger, position));
+        outcome.await == Some(Verdict::Uncertified)
     }
 }

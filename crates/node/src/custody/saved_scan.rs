@@ -64,6 +64,8 @@ impl<Basis: Decode + Encode> SavedScan<Basis> {
 impl Custody {
     /// Returns the anchor slots that can gain reports after a save, which the next start must scan.
     pub(super) fn get_growing_slots(&self) -> Range<Slot> {
-        self.chain.get_ledger_head().map_or(0, |head| head.closed_end.min(Slot::MAX - 1))..Slot::MAX
+        let start = self.progress.get_compared_end().min(self.progress.get_synced_end());
+        let candidates = self.candidates.list_sources().into_iter();
+        candidates.map(|(entry, _)| entry.anchor_slot).fold(start, Slot::min)..Slot::MAX
     }
 }

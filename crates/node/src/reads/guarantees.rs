@@ -5,7 +5,7 @@ use coreguard_protocol::{
     codec::Encode,
     messages::{
         GuaranteeKey, GuaranteeLookup, ListRequest, ListResponse, MAX_EXPIRED_KEYS,
-        MAX_GUARANTEE_KEYS, MAX_GUARANTEES_PER_KEY, PackageRequest, ShardRequest,
+        MAX_GUARANTEE_KEYS, PackageRequest, ShardRequest,
     },
 };
 use coreguard_request::methods::{
@@ -74,11 +74,9 @@ impl Reads {
         while !remaining_keys.is_empty() {
             let batch = remaining_keys.iter().copied().take(LOOKUPS_PER_JOB);
             // Both precede the lookup, during which a report may be admitted.
-            let is_synced = read.is_synced()
-                && (read.call.request.is_validator
-                    || !self.custody.seals.has_unclosed_predecessor_slots(&(0..Slot::MAX)));
+            let is_synced = read.is_synced();
             let batch = Vec::from_iter(
-                batch.map(|key| (key, is_synced && !self.custody.seals.is_unsure_of(key))),
+                batch.map(|key| (key, is_synced && !self.custody.candidates.has_key(key))),
             );
             let custody = self.custody.clone();
             let lookups = read.run_job(move |_| look_up_keys(&custody, batch)).await?;
@@ -146,7 +144,7 @@ impl Reads {
     /// Serves CE 208.
     pub async fn serve_list(&self, mut call: Call<'_, ListGuarantees>) -> Result<(), RequestError> {
         let list_request = call.receive().await?;
-        let is_synced = self.check_list_request(list_request, call.request.is_validator)?;
+        let is_synced = self.check_list_request(list_request)?;
         let read = self.start_read(call);
         let entries = read.run_job(move |catalog| catalog.list(list_request)).await?;
         read.reply(&ListResponse { is_synced, entries }).await
@@ -154,19 +152,16 @@ impl Reads {
 
     /// Returns whether the range of `request` is synced. Call it first: a range that becomes synced
     /// during the listing must not be reported as synced.
-    fn check_list_request(&self, request: ListRequest, is_validator: bool) -> Result<bool, Reason> {
+    fn check_list_request(&self, request: ListRequest) -> Result<bool, Reason> {
         let anchors = request.first_slot..request.end_slot;
         let max_slot_count = ListRequest::get_max_core_slots(self.chain.parameters());
         if request.core.is_some() && anchors.len() > max_slot_count as usize {
             return Err(Reason::Oversize);
         }
         let (progress, slot) = (&self.custody.progress, self.chain.get_current_slot());
-        // A round publishes its unsure reports before its progress, so that is read first.
-        let compared_start = progress.get_compared_start(slot).filter(|_| !is_validator);
-        Ok((compared_start.is_some() || progress.is_synced(anchors.clone(), slot))
-            && (is_validator || !self.custody.seals.has_unclosed_predecessor_slots(&anchors))
-            && !self.custody.seals.has_unsure(anchors)
-            && self.custody.seals.knows_history()
+        // A comparison adds its candidates before it advances the progress, so that is read first.
+        Ok(progress.is_synced(anchors.clone(), slot)
+            && !self.custody.candidates.has_listed(anchors)
             && self.custody.catalog.check_index().is_ok())
     }
 }
@@ -179,10 +174,7 @@ fn look_up_keys(
 ) -> Result<Vec<GuaranteeLookup>, RequestError> {
     let (catalog, mut lookups, mut batch_len) = (&custody.catalog, Vec::new(), 0);
     for (key, is_synced) in keys {
-        let mut guarantees = catalog.find_guarantees(key)?;
-        // A full page may omit an older, valid guarantee.
-        let is_synced = is_synced && guarantees.len() < MAX_GUARANTEES_PER_KEY;
-        guarantees.retain(|guarantee| !custody.is_invalidated(guarantee.into()));
+        let guarantees = catalog.find_guarantees(key)?;
         let lookup = match (guarantees.is_empty(), is_synced) {
             (false, _) => {
                 GuaranteeLookup::Found(guarantees.iter().map(|g| g.guarantee().clone()).collect())

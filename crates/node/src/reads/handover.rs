@@ -5,7 +5,7 @@ use coreguard_protocol::{
     codec::Encode,
     messages::{HandoverReply, ListPosition, ShardParts},
 };
-use coreguard_request::methods::{CheckCertified, CheckShards, ConfirmHandover, CopyShards};
+use coreguard_request::methods::{CheckShards, ConfirmHandover, CopyShards};
 
 use super::{LOOKUPS_PER_JOB, Reads};
 use crate::{
@@ -43,20 +43,8 @@ impl Reads {
     ) -> Result<(), RequestError> {
         let positions = call.receive().await?;
         let read = self.start_read(call);
-        let seals = self.custody.seals.clone();
-        let is_held = read.run_job(move |_| seals.check_shards(&positions)).await?;
+        let is_held = read.run_job(move |catalog| catalog.check_shards(&positions)).await?;
         read.reply(&is_held).await
-    }
-
-    /// Serves CE 243, from the index alone.
-    pub async fn serve_certification_check(
-        &self,
-        mut call: Call<'_, CheckCertified>,
-    ) -> Result<(), RequestError> {
-        let positions = call.receive().await?;
-        let (read, seals) = (self.start_read(call), self.custody.seals.clone());
-        let is_certified = read.run_job(move |_| seals.check_certified(&positions)).await?;
-        read.reply(&is_certified).await
     }
 
     /// Serves CE 235, from the index alone.
@@ -69,11 +57,10 @@ impl Reads {
         if statement.validator >= chain.parameters().validator_count {
             return Err(Reason::IndexOutOfRange.into());
         }
-        let seals = self.custody.seals.clone();
         let verify = move |catalog: &Catalog| {
             // Neither a jump of the network's time nor one of the clocksource advances this.
             let first_anchor = chain.get_retained_start();
-            catalog.verify_handover(chain.parameters(), &seals, statement, first_anchor)
+            catalog.verify_handover(chain.parameters(), statement, first_anchor)
         };
         let reply = match read.run_job(verify).await? {
             Ok(handover) => HandoverReply::Signed(self.signer.sign_handover(&handover)?),

@@ -16,9 +16,6 @@ impl Reads {
         if !holdings.is_within_limit(self.chain.parameters()) {
             return Err(Reason::Oversize.into());
         }
-        if !self.custody.seals.may_assure_range(holdings.first, holdings.last) {
-            return call.reply(&false).await;
-        }
         let read = self.start_read(call);
         let is_match = read.run_job(move |catalog| catalog.check_holdings(&holdings)).await?;
         read.reply(&is_match).await

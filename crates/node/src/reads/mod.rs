@@ -8,7 +8,6 @@ mod guarantees;
 mod handover;
 mod holdings;
 mod limits;
-mod seals;
 mod shards;
 mod streamed;
 
@@ -73,13 +72,7 @@ impl Reads {
     fn start_read<'a, M>(&'a self, call: Call<'a, M>) -> Read<'a, M> {
         let request = &mut *call.request;
         let (lane, class) = match request.kind {
-            kind::GET_SHARD
-            | kind::COPY_SHARDS
-            | kind::CHECK_SHARDS
-            | kind::GET_SEAL
-            | kind::GET_SLOT_LISTS
-                if request.is_validator =>
-            {
+            kind::GET_SHARD | kind::COPY_SHARDS | kind::CHECK_SHARDS if request.is_validator => {
                 (&self.bulk_lane, TrafficClass::Background)
             }
             kind::FIND_GUARANTEES

@@ -1,0 +1,281 @@
+//! Admits uncertified reports to the store, so that their shards are repaired.
+//!
+//! A *candidate* is an absent report that may have a receipt: a pending entry of a closed slot, or a
+//! report that a peer lists in an open one. A past group can sign at any time, so it is stored only
+//! if more than a third hold it, of which one is correct, and only within its group's quota.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    sync::Arc,
+    time::Duration,
+};
+
+use coreguard_ledger::{Entry, Status};
+use coreguard_protocol::{
+    PeerDetails, Slot, VerifiedGuarantee,
+    messages::{GuaranteeKey, ListPosition, MAX_REQUESTED_POSITIONS},
+};
+use coreguard_request::{Decision, Fanout};
+use coreguard_runtime::{Pool, run_blocking};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+
+use super::{
+    Origin, Synchronizer, adoption::get_position, quota::get_group_quota,
+    synchronizer::CONCURRENT_QUERY_COUNT,
+};
+use crate::request::RequestError;
+
+/// Further ones are found again by the sweep of the events, or certified without this validator.
+const MAX_CANDIDATE_COUNT: usize = 65_536;
+/// The delay between the polls for one candidate doubles from one slot to this many.
+const MAX_RETRY_SLOTS: Slot = 16;
+/// Faulty leaders can add candidates to every block. So a poll that admits none is followed by a pause
+/// of one sweep interval over this divisor, which is 16 slots at 1,023 validators.
+const PAUSE_DIVISOR: u32 = 8;
+
+#[derive(Default)]
+pub struct Candidates(Mutex<Table>);
+
+#[derive(Default)]
+struct Table {
+    entries: BTreeMap<Entry, Candidate>,
+    /// The number of `entries` with each key.
+    key_counts: BTreeMap<GuaranteeKey, usize>,
+}
+
+struct Candidate {
+    /// The event that has left it pending, unless a listing has shown it.
+    event_index: Option<u64>,
+    /// `None` before its first poll.
+    retry: Option<(Instant, Slot)>,
+}
+
+fn list_keys(entry: &Entry) -> [GuaranteeKey; 3] {
+    [
+        GuaranteeKey::Report(entry.report_hash.into()),
+        GuaranteeKey::Package(entry.package_hash.into()),
+        GuaranteeKey::SegmentsRoot(entry.segments_root.into()),
+    ]
+}
+
+impl Candidates {
+    /// Returns whether a candidate has `key`, which then must not be called unknown.
+    pub fn has_key(&self, key: GuaranteeKey) -> bool {
+        self.0.lock().key_counts.contains_key(&key)
+    }
+
+    /// Returns whether peers list a candidate of `anchors`, whose slot is open.
+    pub fn has_listed(&self, anchors: Range<Slot>) -> bool {
+        (self.0.lock().entries.iter())
+            .any(|(entry, each)| each.event_index.is_none() && anchors.contains(&entry.anchor_slot))
+    }
+
+    /// Returns the first anchor slot with a candidate that awaits its first poll.
+    pub(super) fn find_first_unpolled(&self) -> Option<Slot> {
+        let table = self.0.lock();
+        let unpolled = table.entries.iter().filter(|(_, each)| each.retry.is_none());
+        unpolled.map(|(entry, _)| entry.anchor_slot).min()
+    }
+
+    pub(super) fn list_sources(&self) -> Vec<(Entry, Option<u64>)> {
+        self.0.lock().entries.iter().map(|(&entry, each)| (entry, each.event_index)).collect()
+    }
+
+    pub(super) fn insert(&self, entry: Entry, event_index: Option<u64>) {
+        let Table { entries, key_counts } = &mut *self.0.lock();
+        if let Some(candidate) = entries.get_mut(&entry) {
+            candidate.event_index = event_index.or(candidate.event_index);
+        } else if entries.len() < MAX_CANDIDATE_COUNT {
+            entries.insert(entry, Candidate { event_index, retry: None });
+            list_keys(&entry).into_iter().for_each(|key| *key_counts.entry(key).or_default() += 1);
+        }
+    }
+
+    fn remove(&self, entry: &Entry) {
+        let Table { entries, key_counts } = &mut *self.0.lock();
+        for key in entries.remove(entry).into_iter().flat_map(|_| list_keys(entry)) {
+            if let Some(count) = key_counts.remove(&key).filter(|&count| count > 1) {
+                key_counts.insert(key, count - 1);
+            }
+        }
+    }
+
+    /// Returns as many of the most overdue candidates as one poll covers.
+    fn select_due(&self) -> Vec<Entry> {
+        let (table, now) = (self.0.lock(), Some(Instant::now()));
+        let due_times =
+            table.entries.iter().map(|(&entry, each)| (each.retry.map(|(time, _)| time), entry));
+        let due = BTreeSet::from_iter(due_times.filter(|&(time, _)| time <= now));
+        due.into_iter().take(MAX_REQUESTED_POSITIONS).map(|(_, entry)| entry).collect()
+    }
+
+    fn defer(&self, entry: &Entry, slot_duration: Duration) {
+        if let Some(Candidate { retry, .. }) = self.0.lock().entries.get_mut(entry) {
+            let delay_slots = retry.map_or(1, |(_, slots)| MAX_RETRY_SLOTS.min(2 * slots));
+            *retry = Some((Instant::now() + slot_duration * delay_slots, delay_slots));
+        }
+    }
+}
+
+/// The answers about one report.
+#[derive(Clone, Default)]
+struct Tally {
+    /// Up to as many as admit it.
+    holders: Vec<usize>,
+    denial_count: usize,
+    /// Whether an earlier holder of this validator's index has its shard.
+    is_inherited: bool,
+}
+
+impl Synchronizer {
+    pub(super) async fn follow_candidates(self: Arc<Self>) {
+        let candidates = &self.custody.candidates;
+        loop {
+            sleep(self.chain.parameters().slot_duration() / 4).await;
+            for (entry, _) in candidates.list_sources() {
+                if !self.is_undecided(&entry) {
+                    candidates.remove(&entry);
+                }
+            }
+            let due = candidates.select_due();
+            if !due.is_empty() && !self.admit_candidates(due).await.unwrap_or(false) {
+                sleep(self.get_sweep_interval() / PAUSE_DIVISOR).await;
+            }
+        }
+    }
+
+    /// Returns whether `entry` is retained, and may still be certified.
+    pub(super) fn is_undecided(&self, entry: &Entry) -> bool {
+        let status = self.read_ledger(|state| state.get_status(entry));
+        matches!(status, None | Some(Status::Unregistered | Status::Pending))
+            && entry.anchor_slot >= self.chain.get_retained_start()
+    }
+
+    /// Polls the holders of `entries`, and returns whether it has stored any. There are at most
+    /// `MAX_REQUESTED_POSITIONS`. Those that may have a receipt and are not stored stay candidates.
+    pub(super) async fn admit_candidates(&self, entries: Vec<Entry>) -> Result<bool, RequestError> {
+        let (parameters, candidates) = (self.chain.parameters(), &self.custody.candidates);
+        let mut absent = BTreeSet::from_iter(entries.iter().map(get_position));
+        let mut refuted = BTreeSet::new();
+        let result = async {
+            absent = self.select_absent(absent.clone()).await?;
+            let positions = Vec::from_iter(absent.iter().copied());
+            let (peers, tallies) = self.count_holders(&positions).await;
+            let (mut admitted, mut inherited) = (Vec::new(), BTreeSet::new());
+            let mut sources = BTreeSet::new();
+            for (position, tally) in positions.into_iter().zip(tallies) {
+                if tally.is_inherited || tally.holders.len() >= parameters.confirmation_threshold()
+                {
+                    admitted.push(position);
+                    inherited.extend(tally.is_inherited.then_some(position));
+                    sources.extend(tally.holders);
+                } else if tally.denial_count + 1 >= parameters.two_thirds() {
+                    refuted.insert(position);
+                }
+            }
+            let mut sources = Vec::from_iter(sources.into_iter().map(|index| peers[index].clone()));
+            sources.extend(self.list_unreleased_predecessors());
+            let guarantees = self.copy_guarantees(sources, &admitted).await;
+            let guarantees = self.select_storable(guarantees, inherited).await?;
+            let stored = self.store_guarantees(Origin::Admitted, guarantees).await?;
+            self.refresh_inventory().await?;
+            stored.iter().for_each(|position| _ = absent.remove(position));
+            Ok(!stored.is_empty())
+        }
+        .await;
+        for entry in entries {
+            let position = get_position(&entry);
+            let is_pending =
+                self.read_ledger(|state| state.get_status(&entry)) == Some(Status::Pending);
+            if !absent.contains(&position) || refuted.contains(&position) && !is_pending {
+                candidates.remove(&entry);
+            } else {
+                candidates.insert(entry, None);
+                candidates.defer(&entry, parameters.slot_duration());
+            }
+        }
+        result
+    }
+
+    /// Returns the earlier holders of this validator's index that still wait to hand over their shards.
+    pub(super) fn list_unreleased_predecessors(&self) -> Vec<PeerDetails> {
+        let tenures = self.list_storing_predecessors().into_iter();
+        let unreleased = tenures.filter(|tenure| !self.custody.is_released(tenure));
+        unreleased.map(|tenure| tenure.holder.to_peer()).collect()
+    }
+
+    /// Asks validators until each of `positions` is admitted or refuted. The tallies name holders by
+    /// their index in the returned peers.
+    async fn count_holders(&self, positions: &[ListPosition]) -> (Vec<PeerDetails>, Vec<Tally>) {
+        let (parameters, mut tallies) =
+            (self.chain.parameters(), vec![Tally::default(); positions.len()]);
+        if positions.is_empty() {
+            return Default::default();
+        }
+        for peer in self.list_unreleased_predecessors() {
+            let reply = self.check_shards(&peer, positions).await.unwrap_or_default();
+            tallies
+                .iter_mut()
+                .zip(reply)
+                .for_each(|(tally, is_held)| tally.is_inherited |= is_held);
+        }
+        let peers = Vec::from_iter(self.peers.sample(&mut self.chain.create_rng("holders")));
+        let mut queries = Vec::new();
+        for (index, peer) in peers.iter().enumerate() {
+            queries.push(async move { (index, self.check_shards(peer, positions).await) });
+        }
+        let threshold = parameters.confirmation_threshold();
+        let add_reply = |(index, reply): (usize, Result<Vec<bool>, _>)| {
+            for (tally, is_held) in tallies.iter_mut().zip(reply.unwrap_or_default()) {
+                tally.holders.extend((is_held && tally.holders.len() < threshold).then_some(index));
+                tally.denial_count += usize::from(!is_held);
+            }
+            // This validator lacks the shard too.
+            let is_decided = |tally: &Tally| {
+                tally.is_inherited
+                    || tally.holders.len() == threshold
+                    || tally.denial_count + 1 >= parameters.two_thirds()
+            };
+            if tallies.iter().all(is_decided) { Decision::Stop } else { Decision::Continue }
+        };
+        Fanout::new(queries, CONCURRENT_QUERY_COUNT).run(add_reply).await;
+        (peers, tallies)
+    }
+
+    /// Keeps the `guarantees` that their group's quota allows, and marks those that an earlier release
+    /// may have called expired. The `inherited` ones had a quota of their own at the predecessor.
+    async fn select_storable(
+        &self,
+        mut guarantees: Vec<VerifiedGuarantee>,
+        inherited: BTreeSet<ListPosition>,
+    ) -> Result<Vec<VerifiedGuarantee>, RequestError> {
+        let (catalog, chain) = (self.custody.catalog.clone(), self.chain.clone());
+        guarantees.sort_by_key(|guarantee| !inherited.contains(&guarantee.into()));
+        run_blocking(Pool::Background, move || {
+            let (parameters, mut counts) = (chain.parameters(), BTreeMap::new());
+            let (mut selected, mut unclaimed) = (Vec::new(), Vec::new());
+            for guarantee in guarantees {
+                let (position, core) = (ListPosition::from(&guarantee), guarantee.core());
+                let (rotation, is_inherited) =
+                    (parameters.get_rotation(guarantee.slot()), inherited.contains(&position));
+                let count = match counts.get(&(rotation.start, core)) {
+                    Some(&count) => count,
+                    None => catalog.count_group_reports(parameters, core, rotation.clone())?,
+                };
+                counts.insert((rotation.start, core), count + 1);
+                if count < get_group_quota(&rotation) * (1 + usize::from(is_inherited)) {
+                    let is_early = chain.get_ledger_head().is_none();
+                    unclaimed.extend((is_early && !is_inherited).then_some(position));
+                    selected.push(guarantee);
+                }
+            }
+            if !unclaimed.is_empty() && !catalog.unclaimed.try_add(&unclaimed)? {
+                selected.retain(|guarantee| !unclaimed.contains(&guarantee.into()));
+            }
+            Ok(selected)
+        })
+        .await
+    }
+}
