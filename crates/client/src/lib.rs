@@ -36,7 +36,6 @@ mod client;
 mod discovery;
 mod error;
 mod exclusion;
-mod expired_roots;
 mod file_lookup;
 pub mod files;
 mod follow;

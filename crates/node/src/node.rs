@@ -199,6 +199,8 @@ impl Node {
             supervisor: supervisor.clone(),
         };
         let ledger = Ledger::start(ledger_handles, VoterSecret::new(&seed));
+        supervisor
+            .spawn_service("expired roots", custody.clone().index_expired_events(ledger.clone()));
         let signer = Arc::new(Signer::new(seed, signing_log, chain.clone(), &custody));
         supervisor.spawn_service("signing log", signer.clone().prune_log());
         let addresses = Arc::new(Addresses {
@@ -289,6 +291,7 @@ impl Node {
             reads: Reads::new(
                 chain.clone(),
                 custody.clone(),
+                ledger.clone(),
                 signer.clone(),
                 settings.link_mbit.get(),
             ),

@@ -35,7 +35,6 @@ mod types;
 pub use addresses::AddressBook;
 pub use coreguard_protocol::{ProvenSegment, SegmentId};
 pub use error::Error;
-pub use expired_roots::ExpiredRootTally;
 pub use recovery::Recovery;
 pub use resolver::{DNS_TIMEOUT, Resolver, create_system_resolver};
 pub use schedule::{RecordSearchLock, ScheduleFetchError, ScheduleFetcher};

@@ -7,7 +7,7 @@ use coreguard_coding::{Shard, ShardDigest};
 use coreguard_protocol::{
     CoreIndex, Reason, SegmentTreeRoot, Slot, VerifiedGuarantee, WorkPackageHash, WorkReportHash,
     messages::{
-        ExpiredKey, GuaranteeKey, HoldingsRequest, ListPosition, ListRequest,
+        GuaranteeKey, HoldingsRequest, ListPosition, ListRequest,
         MAX_GUARANTEES_PER_KEY, MAX_HOLDINGS, MAX_LISTED_GUARANTEES, MAX_REQUESTED_POSITIONS,
         SegmentShardsRequest, ShardParts, ShardRequest, SurveyRequest,
     },
@@ -57,55 +57,6 @@ impl Catalog {
     ) -> Result<Vec<VerifiedGuarantee>, RequestError> {
         let newest = self.store.iterate_matches(to_store_key(key), 0)?.rev();
         newest.take(MAX_GUARANTEES_PER_KEY).map(|record| decode_guarantee(&record?)).collect()
-    }
-
-    /// Returns, for each of `keys`, up to two distinct segments roots of the reports whose shard is or
-    /// was held, and that are anchored before `anchor_slot_end`.
-    pub fn find_expired_roots(
-        &self,
-        keys: &[ExpiredKey],
-        anchor_slot_end: Slot,
-    ) -> Result<Vec<Vec<SegmentTreeRoot>>, RequestError> {
-        self.check_index()?;
-        let find_roots = |&key: &ExpiredKey| {
-            let (store_key, core, anchors) = match key {
-                ExpiredKey::Package { hash, core, anchor_slot } => {
-                    let end = anchor_slot_end.min(anchor_slot.saturating_add(1));
-                    (Key::Package(hash.0), Some(core), anchor_slot..end)
-                }
-                ExpiredKey::SegmentsRoot(root) => {
-                    (Key::SegmentsRoot(root.0), None, 0..anchor_slot_end)
-                }
-            };
-            let mut roots = BTreeSet::new();
-            // Records come first, because their roots are saved before they are deleted.
-            for (index, record) in self.store.iterate_matches(store_key, anchors.start)?.enumerate()
-            {
-                let record = record?;
-                if record.entry.anchor_slot >= anchors.end {
-                    break;
-                }
-                if core.is_none_or(|core| core == record.entry.core) {
-                    roots.extend(record.shard_index().map(|_| record.entry.segments_root));
-                }
-                if core.is_none() && !roots.is_empty() {
-                    break;
-                }
-                // Only colluding guarantors repeat a package hash this often.
-                if index == MAX_HOLDINGS {
-                    return Err(Reason::Oversize.into());
-                }
-            }
-            let deleted = self.store.expired_roots();
-            roots.extend(match key {
-                ExpiredKey::Package { hash, core, anchor_slot } => {
-                    deleted.find_matching_roots(hash.0, core, anchor_slot)?
-                }
-                ExpiredKey::SegmentsRoot(_) => deleted.find_roots(&[store_key])?.remove(0),
-            });
-            Ok(roots.into_iter().take(2).map(Into::into).collect())
-        };
-        keys.iter().map(find_roots).collect()
     }
 
     /// Returns the highest anchor slot of a deleted shard with segments root `root`.

@@ -11,6 +11,7 @@
 //! | `cache` | Keeps the whole data of packages that this validator signed |
 //! | `synchronizer` | Runs the tasks that compare the store with the ledger and with peers, and mend it |
 //! | `backlog` | Tells `repair` which shards are missing, and which are `awaited`, and stores them |
+//! | `expired_roots` | Finds the segments roots of expired packages, in the ledger's events and the store |
 //! | `retirement` | Decides whether this validator may stop after its replacement |
 //! | `release` | Records which of its own predecessors have stopped or are lost |
 //! | `progress` | Records how far those tasks have come |
@@ -25,6 +26,7 @@ mod catalog;
 mod certified;
 mod cursor;
 mod entries;
+mod expired_roots;
 mod handover;
 mod index_rebuild;
 mod ingest;

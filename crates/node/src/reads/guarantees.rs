@@ -21,8 +21,6 @@ use crate::{
 
 /// A job ends early once its messages are this long, so that they need no memory reservation.
 const MAX_BATCH_LEN: usize = 64 << 10;
-/// A reader's `retained_start` may be ahead of this validator's by this much.
-const HEAD_LEAD_SLOTS: Slot = 1;
 
 impl Reads {
     /// Serves CE 136.
@@ -104,10 +102,11 @@ impl Reads {
         if keys.len() > MAX_EXPIRED_KEYS {
             return Err(Reason::Oversize.into());
         }
-        // The reader's head may be later.
-        let end = self.chain.get_retained_start().saturating_add(HEAD_LEAD_SLOTS);
-        let read = self.start_read(call);
-        let roots = read.run_job(move |catalog| catalog.find_expired_roots(&keys, end)).await?;
+        let (read, custody, ledger) =
+            (self.start_read(call), self.custody.clone(), self.ledger.clone());
+        let find_roots = move |key| custody.find_expired_roots(&ledger, key);
+        let roots: Vec<_> =
+            read.run_job(move |_| keys.into_iter().map(find_roots).collect()).await?;
         read.reply(&roots).await
     }
 

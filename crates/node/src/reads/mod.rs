@@ -23,6 +23,7 @@ use coreguard_request::{Method, ReplyOf, format::Format};
 use crate::{
     chain::Chain,
     custody::{Catalog, Custody},
+    ledger::Ledger,
     request::{Call, RequestError},
     signer::Signer,
     timing::{MAX_BULK_BACKLOG, MAX_IMPORT_BACKLOG},
@@ -40,6 +41,7 @@ const LOOKUPS_PER_JOB: usize = 128;
 pub struct Reads {
     chain: Arc<Chain>,
     custody: Arc<Custody>,
+    ledger: Arc<Ledger>,
     signer: Arc<Signer>,
     import_lane: Lane,
     bulk_lane: Lane,
@@ -56,12 +58,14 @@ impl Reads {
     pub fn new(
         chain: Arc<Chain>,
         custody: Arc<Custody>,
+        ledger: Arc<Ledger>,
         signer: Arc<Signer>,
         link_mbit: u32,
     ) -> Self {
         Self {
             chain,
             custody,
+            ledger,
             signer,
             import_lane: Lane::new(IMPORT_THREAD_COUNT, link_mbit, MAX_IMPORT_BACKLOG),
             bulk_lane: Lane::new(BULK_THREAD_COUNT, link_mbit, MAX_BULK_BACKLOG),

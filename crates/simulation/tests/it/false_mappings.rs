@@ -294,8 +294,8 @@ fn dispute_over_a_mapping_is_resolved_after_a_long_chain() {
 }
 
 #[test]
-#[should_panic(expected = "Disputed")]
 fn dispute_over_a_mapping_is_resolved_after_an_ancestor_has_expired() {
+    check_lookup_beside_false_mapping(1, true);
     check_lookup_beside_false_mapping(2, true);
 }
 
