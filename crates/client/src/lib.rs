@@ -50,7 +50,6 @@ mod read;
 mod read_retries;
 mod receipts;
 mod record_comparison;
-mod retention;
 mod sampling;
 mod seals;
 mod segments;

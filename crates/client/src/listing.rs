@@ -177,7 +177,7 @@ impl Client {
         let (epoch, slot) =
             (self.fetch_confirmed_epoch().await?, self.recovery.get_retention_slot());
         let mut first_slot =
-            Box::pin(self.poll_stored_anchor(&epoch, slot)).await?.max(anchor_slots.start);
+            self.parameters().get_oldest_retained_anchor(slot).max(anchor_slots.start);
         let mut max_len = self.parameters().get_expiry_slot(0);
         while first_slot < end_slot {
             // The slots that a jump leaves out are empty, and may be millions.

@@ -102,7 +102,6 @@ define_methods! {
 
     GetNodeStatus = GET_NODE_STATUS: () => Small<NodeStatus>;
     GetNetworkTime = GET_NETWORK_TIME: () => Small<NetworkTime>;
-    GetRetentionTime = GET_RETENTION_TIME: () => Small<Option<u64>>;
     GetCustodyStatus = GET_CUSTODY_STATUS: () => Small<CustodyStatus>;
     GetRepairStatus = GET_REPAIR_STATUS: () => Encoded<RepairStatus, MAX_REPAIR_STATUS_LEN>;
     ConfirmHandover = CONFIRM_HANDOVER:

@@ -109,7 +109,7 @@ impl Client {
         let find_event = |kind| events.iter().find(|event| event.kind == kind);
         Ok(match find_event(EventKind::Certified) {
             Some(&event) => Verdict::Certified(event),
-            None if anchor_slot < header.retained_start => Verdict::PastRetention,
+            None if anchor_slot < header.get_complete_start() => Verdict::PastRetention,
             None if anchor_slot >= closed_end || find_event(EventKind::Undecided).is_some() => {
                 Verdict::Pending
             }

@@ -50,6 +50,8 @@ struct Candidate {
     event_index: Option<u64>,
     /// `None` before its first poll.
     retry: Option<(Instant, Slot)>,
+    /// Whether its group's quota has refused it although a predecessor holds it.
+    is_over_quota: bool,
 }
 
 fn list_keys(entry: &Entry) -> [GuaranteeKey; 3] {
@@ -64,6 +66,16 @@ impl Candidates {
     /// Returns whether a candidate has `key`, which then must not be called unknown.
     pub fn has_key(&self, key: GuaranteeKey) -> bool {
         self.0.lock().key_counts.contains_key(&key)
+    }
+
+    /// Returns whether `position` is a candidate that the quota has not refused.
+    pub(super) fn is_within_quota(&self, position: ListPosition) -> bool {
+        let table = self.0.lock();
+        let is_match = |(entry, each): (&Entry, &Candidate)| {
+            get_position(entry) == position && !each.is_over_quota
+        };
+        table.key_counts.contains_key(&GuaranteeKey::Report(position.report_hash))
+            && table.entries.iter().any(is_match)
     }
 
     /// Returns whether peers list a candidate of `anchors`, whose slot is open.
@@ -88,7 +100,7 @@ impl Candidates {
         if let Some(candidate) = entries.get_mut(&entry) {
             candidate.event_index = event_index.or(candidate.event_index);
         } else if entries.len() < MAX_CANDIDATE_COUNT {
-            entries.insert(entry, Candidate { event_index, retry: None });
+            entries.insert(entry, Candidate { event_index, retry: None, is_over_quota: false });
             list_keys(&entry).into_iter().for_each(|key| *key_counts.entry(key).or_default() += 1);
         }
     }
@@ -111,8 +123,9 @@ impl Candidates {
         due.into_iter().take(MAX_REQUESTED_POSITIONS).map(|(_, entry)| entry).collect()
     }
 
-    fn defer(&self, entry: &Entry, slot_duration: Duration) {
-        if let Some(Candidate { retry, .. }) = self.0.lock().entries.get_mut(entry) {
+    fn defer(&self, entry: &Entry, slot_duration: Duration, is_refused: bool) {
+        if let Some(Candidate { retry, is_over_quota, .. }) = self.0.lock().entries.get_mut(entry) {
+            *is_over_quota |= is_refused;
             let delay_slots = retry.map_or(1, |(_, slots)| MAX_RETRY_SLOTS.min(2 * slots));
             *retry = Some((Instant::now() + slot_duration * delay_slots, delay_slots));
         }
@@ -158,7 +171,7 @@ impl Synchronizer {
     pub(super) async fn admit_candidates(&self, entries: Vec<Entry>) -> Result<bool, RequestError> {
         let (parameters, candidates) = (self.chain.parameters(), &self.custody.candidates);
         let mut absent = BTreeSet::from_iter(entries.iter().map(get_position));
-        let mut refuted = BTreeSet::new();
+        let (mut refuted, mut refused) = (BTreeSet::new(), BTreeSet::new());
         let result = async {
             absent = self.select_absent(absent.clone()).await?;
             let positions = Vec::from_iter(absent.iter().copied());
@@ -178,7 +191,10 @@ impl Synchronizer {
             let mut sources = Vec::from_iter(sources.into_iter().map(|index| peers[index].clone()));
             sources.extend(self.list_unreleased_predecessors());
             let guarantees = self.copy_guarantees(sources, &admitted).await;
-            let guarantees = self.select_storable(guarantees, inherited).await?;
+            let supplied = BTreeSet::from_iter(guarantees.iter().map(ListPosition::from));
+            let guarantees = self.select_storable(guarantees, inherited.clone()).await?;
+            refused = &supplied & &inherited;
+            guarantees.iter().for_each(|guarantee| _ = refused.remove(&guarantee.into()));
             let stored = self.store_guarantees(Origin::Admitted, guarantees).await?;
             self.refresh_inventory().await?;
             stored.iter().for_each(|position| _ = absent.remove(position));
@@ -193,7 +209,7 @@ impl Synchronizer {
                 candidates.remove(&entry);
             } else {
                 candidates.insert(entry, None);
-                candidates.defer(&entry, parameters.slot_duration());
+                candidates.defer(&entry, parameters.slot_duration(), refused.contains(&position));
             }
         }
         result

@@ -7,9 +7,9 @@ use coreguard_coding::{Shard, ShardDigest};
 use coreguard_protocol::{
     CoreIndex, Reason, SegmentTreeRoot, Slot, VerifiedGuarantee, WorkPackageHash, WorkReportHash,
     messages::{
-        GuaranteeKey, HoldingsRequest, ListPosition, ListRequest,
-        MAX_GUARANTEES_PER_KEY, MAX_HOLDINGS, MAX_LISTED_GUARANTEES, MAX_REQUESTED_POSITIONS,
-        SegmentShardsRequest, ShardParts, ShardRequest, SurveyRequest,
+        GuaranteeKey, HoldingsRequest, ListPosition, ListRequest, MAX_GUARANTEES_PER_KEY,
+        MAX_HOLDINGS, MAX_LISTED_GUARANTEES, MAX_REQUESTED_POSITIONS, SegmentShardsRequest,
+        ShardParts, ShardRequest, SurveyRequest,
     },
 };
 use coreguard_store::{Key, Position, ShardData, Store, StoredRecord, Summary};

@@ -65,11 +65,20 @@ impl Synchronizer {
         let retained = Vec::from_iter(self.list_storing_predecessors().iter().map(Tenure::get_id));
         let is_caller = |tenure: &TenureId| tenure.key == call.request.peer.0;
         let index = retained.iter().position(is_caller).ok_or(Reason::Forbidden)?;
+        // The ledger's rules need the caller's undecided entries.
+        if self.needs_inherited() {
+            return Err(Reason::NotSynced.into());
+        }
         let mut added = retained[index..].to_vec();
         added.retain(|tenure| is_caller(tenure) || inherited.contains(tenure));
         let custody = self.custody.clone();
         run_blocking(Pool::Short, move || custody.releases.add_tenures(&added, retained)).await?;
         call.reply(&true).await
+    }
+
+    fn needs_inherited(&self) -> bool {
+        let holdings = self.chain.ledger.holdings.lock();
+        self.read_ledger(|state| holdings.needs_inherited(state)).unwrap_or(true)
     }
 
     /// Serves CE 238.

@@ -1,22 +1,17 @@
 //! Decides whether this validator, once it is replaced, may stop. See `journal/may-stop.md`.
 //!
 //! Only it knows which shards it holds, so it names each of them to the current holder of its index,
-//! and needs that validator's signature that it stores them too (CE 235). The exceptions are a
-//! report that a quorum has excluded, which never gets a certificate, and an expired one that at most a
-//! third hold. If its disk is empty or old, that validator must also have caught up with its peers.
+//! and needs that validator's signature that it stores those that the ledger needs (CE 235). This
+//! disk may be empty or old, so that validator must also have caught up with the ledger's events.
 
-use std::{collections::BTreeSet, ops::Range, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use coreguard_protocol::{
-    ChainView, Parameters, Reason, Slot, ValIndex, Validator, list_tenures_since,
+    ChainView, Reason, Slot, ValIndex, Validator, list_tenures_since,
     messages::{HandoverReply, HandoverStatement, ListPosition, MAX_REQUESTED_POSITIONS},
 };
-use coreguard_request::{
-    Fanout,
-    methods::{
-        CheckMayStop, CheckShards, ConfirmHandover, FinishHandover, GetCustodyStatus,
-        GetProcessInfo,
-    },
+use coreguard_request::methods::{
+    CheckMayStop, ConfirmHandover, FinishHandover, GetCustodyStatus, GetProcessInfo,
 };
 use coreguard_runtime::{Backoff, Pool, run_blocking};
 use parking_lot::Mutex;
@@ -25,10 +20,7 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-use super::{
-    Catalog, Custody, SyncProgress, catalog::to_list_position, recoverability::Verdict,
-    release::Releases, synchronizer::CONCURRENT_QUERY_COUNT,
-};
+use super::{Catalog, Custody, release::Releases};
 use crate::{
     chain::{Chain, Peers},
     ledger::Ledger,
@@ -43,54 +35,6 @@ const PASS_TIMEOUT: Duration = Duration::from_secs(1);
 /// A pass fails after this many unanswered requests in a row.
 const MAX_ATTEMPT_COUNT: u32 = 5;
 const BACKOFF: Backoff = Backoff::new(Duration::from_millis(250), Duration::from_secs(4));
-
-/// A [`HandoverStatement`] that the store's index has shown to be true.
-pub struct VerifiedHandover(HandoverStatement);
-
-impl VerifiedHandover {
-    pub fn statement(&self) -> &HandoverStatement {
-        &self.0
-    }
-}
-
-impl Catalog {
-    /// Returns the reply to send instead if a shard of `statement` that is anchored from `first_anchor` on is missing.
-    pub fn verify_handover(
-        &self,
-        parameters: &Parameters,
-        statement: HandoverStatement,
-        first_anchor: Slot,
-    ) -> Result<Result<VerifiedHandover, HandoverReply>, RequestError> {
-        for group in
-            statement.positions.chunk_by(|left, right| left.anchor_slot == right.anchor_slot)
-        {
-            let slot = group[0].anchor_slot;
-            let anchors = slot..slot.saturating_add(1);
-            let held =
-                self.list_held(parameters, statement.validator, anchors, None, usize::MAX)?;
-            let missing = group.iter().find(|position| held.binary_search(position).is_err());
-            if let Some(&position) = missing.filter(|_| slot >= first_anchor) {
-                return Ok(Err(HandoverReply::GuaranteeMissing(position)));
-            }
-        }
-        Ok(Ok(VerifiedHandover(statement)))
-    }
-
-    /// Returns the first `limit` reports after `after` whose shard of index `validator` is stored.
-    fn list_held(
-        &self,
-        parameters: &Parameters,
-        validator: ValIndex,
-        anchors: Range<Slot>,
-        after: Option<ListPosition>,
-        limit: usize,
-    ) -> Result<Vec<ListPosition>, RequestError> {
-        let after = after.map(|position| (position.anchor_slot, position.report_hash.0));
-        let is_expected = |core, index| index == parameters.get_shard_index(core, validator);
-        let held = self.store.list_held(anchors, after, limit, is_expected)?;
-        Ok(held.into_iter().map(to_list_position).collect())
-    }
-}
 
 /// The current holder of an index that this validator has held.
 #[derive(Clone, PartialEq)]
@@ -107,10 +51,7 @@ pub struct Retirement {
     chain: Arc<Chain>,
     peers: Peers,
     catalog: Catalog,
-    progress: Arc<SyncProgress>,
     ledger: Arc<Ledger>,
-    /// The stored reports that are known to be uncertified for good.
-    excluded: Mutex<BTreeSet<ListPosition>>,
     pass_requested: Notify,
     /// When the last finished pass started, and its successors if they confirmed every shard.
     last_pass: watch::Sender<(Instant, Option<Vec<Successor>>)>,
@@ -129,9 +70,7 @@ impl Retirement {
             chain: peers.chain.clone(),
             peers,
             catalog: custody.catalog.clone(),
-            progress: custody.progress.clone(),
             ledger,
-            excluded: Mutex::default(),
             pass_requested: Notify::new(),
             last_pass: watch::Sender::new((Instant::now(), None)),
             last_round_time: Mutex::default(),
@@ -175,54 +114,19 @@ impl Retirement {
             })
     }
 
-    /// Returns whether the disk has closed the slots of this validator's tenure, and holds a shard that
-    /// is anchored in it. An empty disk or an old backup does not.
-    async fn has_tenure_data(&self, successor: &Successor) -> Result<bool, RequestError> {
-        let (catalog, chain) = (self.catalog.clone(), self.chain.clone());
-        let Successor { index, tenure_end, .. } = *successor;
-        let closed_end = self.progress.get_closed_end();
-        run_blocking(Pool::Background, move || {
-            let parameters = chain.parameters();
-            Ok(closed_end >= parameters.get_settled_anchor_end(tenure_end)
-                && !catalog.list_held(parameters, index, 0..tenure_end, None, 1)?.is_empty())
-        })
-        .await
-    }
-
-    /// Returns whether the disk lacks a shard of this validator's tenure that it may have assured on
-    /// another volume. An intact disk lacks those of uncertified reports too, so a report does not count
-    /// if more than a third deny holding their shards, and too few hold one to rebuild it. Denials alone
-    /// may come from disks that are refilling.
-    async fn may_lack_assured_shard(&self, successor: &Successor) -> Result<bool, RequestError> {
-        let (store, chain) = (self.catalog.store.clone(), self.chain.clone());
-        let Successor { index, tenure_end, .. } = *successor;
-        let list_missing = move || {
-            let anchors = chain.get_retained_start().min(tenure_end)..tenure_end;
-            store.list_missing(anchors, |core, shard_index| {
-                shard_index == chain.parameters().get_shard_index(core, index)
-            })
-        };
-        let missing = run_blocking(Pool::Background, list_missing).await?;
-        if missing.is_empty() || missing.len() > MAX_REQUESTED_POSITIONS {
-            return Ok(!missing.is_empty());
+    /// Fails while the ledger may need this validator's vote, which in a halt outlasts its tenure.
+    fn check_not_voting(&self, successor: &Successor) -> Result<(), Reason> {
+        let is_confirmed = self.chain.ledger.holdings.lock().is_head_confirmed();
+        let has_left = self.chain.ledger.state.read_recursive().as_ref().is_some_and(|state| {
+            state.voters().find_index(&self.chain.own_key).is_none()
+                && state.get_settled_end() >= successor.tenure_end
+        });
+        if is_confirmed && has_left {
+            return Ok(());
         }
-        let positions = &Vec::from_iter(missing.into_iter().rev().map(to_list_position));
-        let epoch = self.chain.get_latest_epoch(
-            self.chain.parameters().get_epoch_index(self.chain.get_current_slot()),
-        );
-        let peers = Vec::from_iter(epoch.roster().validators.iter().map(Validator::to_peer));
-        let requests = peers
-            .into_iter()
-            .map(|peer| async move { self.peers.call::<CheckShards>(&peer, positions).await.ok() });
-        let replies =
-            Fanout::new(requests, CONCURRENT_QUERY_COUNT).collect_answers(usize::MAX).await;
-        Ok((0..positions.len()).any(|column| {
-            let count_replies = |is_held| {
-                replies.iter().filter(|reply| reply.get(column) == Some(&is_held)).count()
-            };
-            count_replies(false) < self.chain.parameters().confirmation_threshold()
-                || count_replies(true) >= self.chain.parameters().recovery_threshold()
-        }))
+        // No leader sends its blocks here any more.
+        self.ledger.request_sync([successor.holder.ed25519]);
+        Err(Reason::NotSynced)
     }
 
     /// Fails while `successor` may still obtain a shard of this validator's tenure, which could be on a
@@ -249,6 +153,7 @@ impl Retirement {
 
     async fn confirm_all_shards(&self) -> Result<Vec<Successor>, RequestError> {
         let successors = self.list_successors().ok_or(Reason::Forbidden)?;
+        successors.iter().try_for_each(|successor| self.check_not_voting(successor))?;
         // A successor copies the oldest shards last, so an early pass ends at its first page.
         let mut cursors = vec![None; successors.len()];
         let mut unfinished = BTreeSet::from_iter(successors.iter().map(|each| each.index));
@@ -266,22 +171,13 @@ impl Retirement {
             *self.last_round_time.lock() = first_signature_time;
         }
         for successor in &successors {
-            if let Err(error) = self.check_caught_up(successor).await
-                && (!self.has_tenure_data(successor).await?
-                    || self.may_lack_assured_shard(successor).await?)
-            {
-                return Err(error);
-            }
+            self.check_caught_up(successor).await?;
         }
         let files = self.catalog.store.files().clone();
         let released =
             run_blocking(Pool::Short, move || Releases::load(files).list_tenures()).await;
         for successor in &successors {
-            match self.peers.call::<FinishHandover>(&successor.holder.to_peer(), &released).await {
-                // An earlier release has no such record, and its peers keep waiting for this key.
-                Err(error) if error.0.reason != Reason::Unsupported => return Err(error),
-                _ => {}
-            }
+            self.peers.call::<FinishHandover>(&successor.holder.to_peer(), &released).await?;
         }
         Ok(successors)
     }
@@ -330,28 +226,15 @@ impl Retirement {
     async fn confirm_page(
         &self,
         successor: &Validator,
-        mut statement: HandoverStatement,
+        statement: HandoverStatement,
     ) -> Result<(), RequestError> {
-        loop {
-            statement.positions.retain(|position| !self.excluded.lock().contains(position));
-            match self.request_signature(successor, &statement).await? {
-                HandoverReply::Signed(signature)
-                    if statement.is_signed_by(
-                        self.chain.network(),
-                        successor.ed25519,
-                        signature,
-                    ) =>
-                {
-                    return Ok(());
-                }
-                HandoverReply::GuaranteeMissing(position)
-                    if statement.positions.contains(&position)
-                        && self.is_excluded(position).await =>
-                {
-                    self.excluded.lock().insert(position);
-                }
-                _ => return Err(Reason::NotFound.into()),
+        match self.request_signature(successor, &statement).await? {
+            HandoverReply::Signed(signature)
+                if statement.is_signed_by(self.chain.network(), successor.ed25519, signature) =>
+            {
+                Ok(())
             }
+            _ => Err(Reason::NotFound.into()),
         }
     }
 
@@ -367,13 +250,5 @@ impl Retirement {
             }
         }
         Err(Reason::Timeout.into())
-    }
-
-    /// Returns whether the ledger has decided against the stored report at `position`.
-    async fn is_excluded(&self, position: ListPosition) -> bool {
-        let (catalog, ledger) = (self.catalog.clone(), self.ledger.clone());
-        let outcome =
-            run_blocking(Pool::Background, move || catalog.find_outcome(&ledger, position));
-        outcome.await == Some(Verdict::Uncertified)
     }
 }

@@ -1,7 +1,7 @@
 //! Reports, guarantees and listings.
 
 use coreguard_protocol::{
-    Package, Reason, Slot,
+    Package, Reason,
     codec::Encode,
     messages::{
         GuaranteeKey, GuaranteeLookup, ListRequest, ListResponse, MAX_EXPIRED_KEYS,

@@ -47,24 +47,21 @@ impl Reads {
         read.reply(&is_held).await
     }
 
-    /// Serves CE 235, from the index alone.
+    /// Serves CE 235.
     pub async fn serve_handover_check(
         &self,
         mut call: Call<'_, ConfirmHandover>,
     ) -> Result<(), RequestError> {
         let statement = call.receive().await?;
-        let (read, chain) = (self.start_read(call), self.chain.clone());
-        if statement.validator >= chain.parameters().validator_count {
+        let (predecessor, read) = (call.request.peer.0, self.start_read(call));
+        if statement.validator >= self.chain.parameters().validator_count {
             return Err(Reason::IndexOutOfRange.into());
         }
-        let verify = move |catalog: &Catalog| {
-            // Neither a jump of the network's time nor one of the clocksource advances this.
-            let first_anchor = chain.get_retained_start();
-            catalog.verify_handover(chain.parameters(), statement, first_anchor)
-        };
+        let (custody, ledger) = (self.custody.clone(), self.ledger.clone());
+        let verify = move |_: &_| custody.verify_handover(&ledger, predecessor, statement);
         let reply = match read.run_job(verify).await? {
-            Ok(handover) => HandoverReply::Signed(self.signer.sign_handover(&handover)?),
-            Err(reply) => reply,
+            Some(handover) => HandoverReply::Signed(self.signer.sign_handover(&handover)?),
+            None => HandoverReply::ShardMissing,
         };
         read.reply(&reply).await
     }

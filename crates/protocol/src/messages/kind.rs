@@ -108,8 +108,6 @@ pub const CHECK_SHARDS: u8 = 232;
 pub const GET_SCHEDULE_RANGE: u8 = 233;
 /// `-> FIN`, `<- NetworkTime`.
 pub const GET_NETWORK_TIME: u8 = 234;
-/// `-> FIN`, `<- Option<u64>`: the time in milliseconds by which the acceptor deletes expired data.
-pub const GET_RETENTION_TIME: u8 = 228;
 /// `-> HandoverStatement`, `<- HandoverReply`, from a replaced validator to its successor.
 pub const CONFIRM_HANDOVER: u8 = 235;
 /// `-> FIN`, `<- Bool`: whether the acceptor is a replaced validator that may stop.

@@ -311,7 +311,7 @@ fn clocksource_jump_confirms_no_handover_of_a_missing_shard() {
         let client = cluster.create_client();
         let reply = exchange(client.endpoint(), 0, kind::CONFIRM_HANDOVER, &[&request]).await;
         let reply = codec::decode::<HandoverReply>(&reply.unwrap()[0]).unwrap();
-        assert!(matches!(reply, HandoverReply::GuaranteeMissing(_)), "{reply:?}");
+        assert_eq!(reply, HandoverReply::ShardMissing);
     });
 }
 

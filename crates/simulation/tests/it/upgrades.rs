@@ -123,7 +123,7 @@ fn jump_while_half_of_the_validators_run_an_earlier_release_deletes_nothing_earl
             stop_as_earlier_release(cluster, state).await;
             cluster.set_clocks_ahead(JUMP_SLOTS);
             let peers = Vec::from_iter((3..6).map(|host| FaultyPeer::start(cluster, host)));
-            peers.iter().for_each(|peer| peer.set_unsupported_kinds(&[kind::GET_RETENTION_TIME]));
+            peers.iter().for_each(|peer| peer.set_unsupported_kinds(&[kind::LEDGER]));
             cluster.restart(0..3).await;
             cluster.wait_slots(50).await;
             assert!((0..3).all(|host| cluster.has_shards(host, &packages)), "deleted: {state:?}");
