@@ -47,7 +47,7 @@ impl Client {
         let slot = self.get_current_slot().max(self.parameters().get_slot(head_time));
         let settled_end = self.parameters().get_settled_anchor_end(slot);
         let decide = |position: ListPosition| match decisions.get(&position) {
-            Some(Decision::Certified) => Some(true),
+            Some(Decision::Certified(_)) => Some(true),
             Some(Decision::Dropped) => Some(false),
             Some(Decision::Pending) => None,
             None => (held.get(&position).copied())

@@ -5,7 +5,7 @@ use std::{
     ops::{Range, RangeBounds},
 };
 
-use coreguard_ledger::EventKind;
+use coreguard_ledger::{EventKind, Height};
 use coreguard_protocol::{CoreIndex, Slot, VerifiedGuarantee, messages::ListPosition};
 use futures::{FutureExt, StreamExt, stream};
 
@@ -25,7 +25,14 @@ pub(crate) enum Decision {
     Dropped,
     /// Its slot has closed, and it may still be certified.
     Pending,
-    Certified,
+    /// The block at this height has certified it.
+    Certified(Height),
+}
+
+impl Decision {
+    pub fn get_certified_height(self) -> Option<Height> {
+        if let Self::Certified(height) = self { Some(height) } else { None }
+    }
 }
 
 /// The decisions about the reports of some cores and anchor slots.
@@ -59,7 +66,7 @@ impl Decisions {
     ) -> Slot {
         let mut unknown = self.by_position.keys().filter(|position| !is_known(position));
         let page_end = unknown.nth(MAX_PAGE_LEN - 1).map(|last| last.anchor_slot.saturating_add(1));
-        page_end.unwrap_or(anchor_slots.end).min(self.closed_end).max(anchor_slots.start)
+        page_end.unwrap_or(Slot::MAX).min(anchor_slots.end).min(self.closed_end).max(anchor_slots.start)
     }
 }
 
@@ -73,12 +80,12 @@ impl Client {
         let mut decisions = Decisions { closed_end: Slot::MAX, ..Decisions::default() };
         for slots in self.fetch_slot_events(cores, anchor_slots).boxed().await? {
             decisions.closed_end = decisions.closed_end.min(slots.closed_end);
-            decisions.complete_start = decisions.complete_start.max(slots.header.retained_start);
+            decisions.complete_start = decisions.complete_start.max(slots.header.get_complete_start());
             for event in slots.events {
                 let (anchor_slot, report_hash) =
                     (event.entry.anchor_slot, event.entry.report_hash.into());
                 let decision = match event.kind {
-                    EventKind::Certified => Decision::Certified,
+                    EventKind::Certified => Decision::Certified(event.height),
                     EventKind::Undecided => Decision::Pending,
                     EventKind::Dropped => Decision::Dropped,
                 };

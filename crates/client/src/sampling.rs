@@ -153,7 +153,7 @@ impl Client {
         // A recent package may still be on its way to its holders, and those of a pending one are silent.
         let is_required = is_decided
             && (self.look_up_decisions(slice::from_ref(guarantee)).await.get(&position))
-                .is_none_or(|&decision| decision == Decision::Certified);
+                .is_none_or(|decision| matches!(decision, Decision::Certified(_)));
         is_required.then_some(holder_count)
     }
 }

@@ -28,7 +28,7 @@ use tokio::time::{Instant, sleep};
 pub use self::cursor::{Cursor, PackageFilter};
 use self::{
     disputes::{ReturnedPackages, Selection},
-    order::OrderedPackages,
+    order::{ImportKeys, OrderedPackages},
     polls::Progress,
 };
 use crate::{Client, Error};
@@ -201,12 +201,13 @@ impl Follower {
         rejected.iter().for_each(|guarantee| _ = self.candidates.remove(&guarantee.into()));
         let accepted_count = accepted.len();
         let slot = self.client.get_current_slot().saturating_sub(self.progress.clock_lead_slots);
-        self.defer_importers(&mut accepted, slot).boxed().await;
+        let import_keys = &ImportKeys::default();
+        self.defer_importers(&mut accepted, import_keys, slot).boxed().await;
         if accepted.len() < accepted_count {
             self.scatter_deadline = Instant::now() + self.client.parameters().slot_duration();
         }
-        let overtaking = self.list_overtaking_importers(&accepted, slot).boxed().await;
-        self.certified = OrderedPackages::fetch(&self.client, &self.cursor, accepted).await;
+        let overtaking = self.list_overtaking_importers(&accepted, import_keys, slot).boxed().await;
+        self.certified = OrderedPackages::fetch(&self.client, &self.cursor, accepted, import_keys).await;
         self.disputed = disputed;
         self.candidates.retain(|position, _| !self.certified.contains(position));
         self.certified.uncertain.extend(overtaking);

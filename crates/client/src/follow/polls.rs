@@ -5,9 +5,9 @@
 //! to find new packages early. A candidate is certified by an event or by a quorum of holders, so a
 //! follower continues while the ledger is halted.
 
-use std::{collections::BTreeSet, ops::Range, time::Duration};
+use std::{collections::{BTreeMap, BTreeSet}, ops::Range, time::Duration};
 
-use coreguard_ledger::Header;
+use coreguard_ledger::{Header, Height};
 use coreguard_network::TrafficClass;
 use coreguard_protocol::{CoreIndex, Epoch, Slot, VerifiedGuarantee, messages::ListPosition};
 use futures::{FutureExt, future::join_all};
@@ -57,9 +57,9 @@ pub(super) struct Progress {
     /// The highest anchor slot of the importers that sampled polls have found since they last had a
     /// listing of two thirds.
     last_importer_slot: Option<Slot>,
-    /// Unfinished positions that an event has certified.
-    certified: BTreeSet<ListPosition>,
-    /// Before the ledger's first block: the candidates that two thirds denied in the last complete poll.
+    /// Unfinished positions that an event has certified, with its height.
+    pub heights: BTreeMap<ListPosition, Height>,
+    /// The candidates without an event whose shards two thirds denied in the last complete poll.
     denied: BTreeSet<ListPosition>,
 }
 
@@ -76,7 +76,7 @@ impl Progress {
             poll_slot: None,
             clock_lead_slots: 0,
             last_importer_slot: None,
-            certified: BTreeSet::new(),
+            heights: BTreeMap::new(),
             denied: BTreeSet::new(),
         }
     }
@@ -92,10 +92,11 @@ fn get_base_scope(cursor: &Cursor) -> Slot {
 }
 
 /// What one poll has read of the closed slots.
+#[derive(Default)]
 struct ClosedSlots {
     end_slot: Slot,
-    /// Whether the ledger has closed later slots too.
-    has_more: bool,
+    /// The first open slot.
+    decided_end: Slot,
     /// The unfinished positions before `end_slot` that the ledger has not dropped.
     positions: BTreeSet<ListPosition>,
 }
@@ -109,32 +110,37 @@ impl Follower {
             self.next_complete_poll = Instant::now();
             return Ok(());
         }
-        let anchor_slots = progress.closed_end.max(progress.settled_end)..Slot::MAX;
-        let (epoch, mut lister_count) = (client.fetch_latest_epoch().await?, SAMPLED_LISTER_COUNT);
+        let first_slot = progress.closed_end.max(progress.settled_end);
+        let importer_slot = self.list_candidates(first_slot..Slot::MAX, SAMPLED_LISTER_COUNT).await?;
+        self.progress.last_importer_slot = self.progress.last_importer_slot.max(importer_slot);
         // An exporter may arrive after its core was listed, and later still at the sampled listers.
-        loop {
-            let is_known = &|position: &_| self.is_known(position);
-            let listing = self.create_listing(&epoch, lister_count, is_known);
-            let last_slot = self.progress.last_importer_slot.filter(|_| lister_count == usize::MAX);
-            let end_slot = last_slot.map_or(Slot::MAX, |slot| slot.saturating_add(1));
-            let guarantees = listing.run(anchor_slots.start..end_slot).await?;
-            let importers = guarantees.iter().filter(|guarantee| guarantee.count_imports() > 0);
-            let unlisted_slot = self.progress.last_importer_slot.filter(|_| last_slot.is_none());
-            self.progress.last_importer_slot =
-                importers.map(VerifiedGuarantee::slot).max().max(unlisted_slot);
-            self.add_candidates(guarantees);
-            if self.progress.last_importer_slot.is_none() {
-                break;
-            }
-            lister_count = usize::MAX;
+        while let Some(slot) = self.progress.last_importer_slot {
+            let anchor_slots = first_slot..slot.saturating_add(1);
+            self.progress.last_importer_slot = self.list_candidates(anchor_slots, usize::MAX).await?;
         }
         if Instant::now() < self.scatter_deadline {
             let unconfirmed = self.list_unconfirmed(Slot::MAX);
             let held = client.poll_holders(unconfirmed, PollMode::Repeated).boxed().await?;
             let held = held.into_iter().filter_map(|(position, is_held)| is_held.then_some(position));
-            self.select_candidates(held.chain(self.progress.certified.clone()).collect()).await?;
+            self.select_candidates(held.chain(self.progress.heights.keys().copied()).collect()).await?;
         }
         Ok(())
+    }
+
+    /// Returns the highest anchor slot of a new package that has imports.
+    async fn list_candidates(
+        &mut self,
+        anchor_slots: Range<Slot>,
+        max_lister_count: usize,
+    ) -> Result<Option<Slot>, Error> {
+        let epoch = self.client.fetch_latest_epoch().await?;
+        let is_known = &|position: &_| self.is_known(position);
+        let listing = self.create_listing(&epoch, max_lister_count, is_known);
+        let guarantees = listing.run(anchor_slots).await?;
+        let importers = guarantees.iter().filter(|guarantee| guarantee.count_imports() > 0);
+        let importer_slot = importers.map(VerifiedGuarantee::anchor_slot).max();
+        self.add_candidates(guarantees);
+        Ok(importer_slot)
     }
 
     pub(super) async fn run_complete_poll(&mut self) -> Result<(), Error> {
@@ -143,7 +149,7 @@ impl Follower {
             // By a slow clock, an old head would count as recent.
             client.sync_clock().boxed().await;
         }
-        let (head, is_confirmed) = self.fetch_head().await?;
+        let head = self.fetch_head().await?;
         let (epoch, parameters) = (client.fetch_latest_epoch().await?, client.parameters());
         let slot = self.estimate_slot(&epoch, head).await;
         let retained_start = self.find_retained_start(&epoch, head).await?;
@@ -151,25 +157,29 @@ impl Follower {
 
         let is_start_open = self.cursor.is_start_open();
         let start = self.progress.closed_end.max(if is_start_open { retained_start } else { 0 });
-        let mut closed = ClosedSlots { end_slot: start, has_more: false, positions: [].into() };
-        if is_confirmed {
+        let mut closed = None;
+        if head.is_some() {
             self.revisit_undecided(retained_start).await;
             closed = self.read_closed_slots(&epoch, start).await?;
         }
+        // Without events, every slot counts as open, and the boundary stays.
+        let has_events = closed.is_some();
+        let closed = closed.unwrap_or(ClosedSlots { end_slot: start, ..ClosedSlots::default() });
+        self.progress.decided_end = closed.decided_end;
         self.check_waiting(&closed.positions, retained_start)?;
-        self.search_undecided().await;
+        self.search_guarantees(self.cursor.undecided.clone()).await;
 
         // The closed slots are returned even if too few validators list the open ones.
-        let listed_end = match closed.has_more {
+        let listed_end = match closed.end_slot < closed.decided_end {
             true => Ok(closed.end_slot),
             false => self.list_open_slots(&epoch, closed.end_slot.max(retained_start), slot).await,
         };
         let end_slot = *listed_end.as_ref().unwrap_or(&closed.end_slot);
-        let certified = self.confirm_candidates(end_slot, head.is_some()).await?;
+        let certified = self.confirm_candidates(end_slot).await?;
         self.select_candidates(certified).await?;
 
         // Nothing below is asynchronous, so a cancelled poll leaves the cursor consistent.
-        if is_confirmed {
+        if has_events {
             let first_slot = if is_start_open { retained_start + START_MARGIN_SLOTS } else { 0 };
             let candidates = self.candidates.range(..ListPosition::from_slot(closed.end_slot));
             let waiting = closed.positions.iter().chain(candidates.map(|(position, _)| position));
@@ -183,8 +193,10 @@ impl Follower {
             self.cursor.has_advanced = true;
             self.progress.closed_end = closed.end_slot;
         }
-        self.progress.certified.retain(|position| !self.cursor.is_finished(position));
-        self.progress.scanned_end = self.progress.scanned_end.max(end_slot.min(slot));
+        self.progress.heights.retain(|position, _| !self.cursor.is_finished(position));
+        // Only an event would show a package that is certified later in an unsettled slot.
+        let scanned_end = if has_events { end_slot.min(slot) } else { self.progress.settled_end };
+        self.progress.scanned_end = scanned_end.max(self.progress.closed_end);
         self.progress.poll_slot = Some(client.get_current_slot());
         self.returned.remove_finished_slots(&self.cursor);
         self.warn_of_waiting_packages();
@@ -195,16 +207,13 @@ impl Follower {
         Ok(())
     }
 
-    /// Returns the ledger's head, unless it has none yet, and whether that head may move the boundary.
-    async fn fetch_head(&self) -> Result<(Option<Header>, bool), Error> {
+    /// Returns `None` before the ledger's first block, and while it is unknown whether the schedule has
+    /// ended, since the last known validators may have been replaced.
+    async fn fetch_head(&self) -> Result<Option<Header>, Error> {
         match self.client.fetch_ledger_head().boxed().await {
-            Ok(head) => Ok((Some(head), true)),
-            // The schedule has ended, or the last known validators were replaced and hide that.
-            Err(Error::UnknownEpoch { .. }) => Ok((None, false)),
-            Err(Error::LedgerUnavailable) if self.client.get_ledger_head().is_none() => {
-                Ok((None, false))
-            }
-            Err(error) => Err(error),
+            Err(Error::UnknownEpoch { .. }) => Ok(None),
+            Err(Error::LedgerUnavailable) if self.client.get_ledger_head().is_none() => Ok(None),
+            result => result.map(Some),
         }
     }
 
@@ -230,7 +239,7 @@ impl Follower {
     /// Returns the first retained anchor slot, or zero if no slot of the cursor can have expired.
     async fn find_retained_start(&self, epoch: &Epoch, head: Option<Header>) -> Result<Slot, Error> {
         if let Some(head) = head {
-            return Ok(head.retained_start);
+            return Ok(head.get_complete_start());
         }
         let (parameters, slot) = (self.client.parameters(), self.client.get_current_slot());
         let waiting = [self.cursor.undecided.first(), self.candidates.keys().next()];
@@ -278,21 +287,25 @@ impl Follower {
     }
 
     /// Reads one page of the closed slots from `start` on, and adds its guarantees to the candidates.
-    async fn read_closed_slots(&mut self, epoch: &Epoch, start: Slot) -> Result<ClosedSlots, Error> {
+    /// Returns `None` if the validators lack its events.
+    async fn read_closed_slots(&mut self, epoch: &Epoch, start: Slot) -> Result<Option<ClosedSlots>, Error> {
         let (client, cores) = (self.client.clone(), self.list_cores());
         let end = start.saturating_add(self.progress.scope_slots);
         // A package can import from one with a later anchor slot in its signing window.
         let get_window_end = |slot| client.parameters().get_signing_window(slot).end;
-        let decisions = client.fetch_decisions_of(&cores, start..get_window_end(end)).await?;
-        let end_slot = decisions.find_page_end(start..end, |each| self.is_known(each)).min(end);
+        let decisions = match client.fetch_decisions_of(&cores, start..get_window_end(end)).await {
+            Err(Error::LedgerUnavailable) => return Ok(None),
+            result => result?,
+        };
+        let end_slot = decisions.find_page_end(start..end, |each| self.is_known(each));
         self.apply_decisions(&decisions, start..get_window_end(end));
         let mut positions =
             decisions.list_undropped(..ListPosition::from_slot(get_window_end(end_slot)));
         positions.retain(|position| !self.cursor.is_finished(position));
+        self.record_heights(positions.iter().filter_map(|&each| Some((each, decisions.get(&each)?))));
         let (certified, pending): (BTreeSet<_>, BTreeSet<_>) = (positions.iter())
             .filter(|position| !self.candidates.contains_key(position))
-            .partition(|position| decisions.get(position) == Some(Decision::Certified));
-        self.progress.certified.extend(&certified);
+            .partition(|position| self.progress.heights.contains_key(position));
         self.add_candidates(client.copy_registered(epoch, certified).boxed().await?);
         self.search_guarantees(pending).await;
 
@@ -303,7 +316,7 @@ impl Follower {
             _ => get_base_scope(&self.cursor),
         };
         positions.retain(|each| each.anchor_slot < end_slot && !self.cursor.is_finished(each));
-        Ok(ClosedSlots { end_slot, has_more, positions })
+        Ok(Some(ClosedSlots { end_slot, decided_end: decisions.closed_end, positions }))
     }
 
     /// Looks up the undecided positions of a few slots: the expired ones, and then the others in turn.
@@ -328,29 +341,26 @@ impl Follower {
             ..ListPosition::from_slot(anchor_slots.end);
         let candidates = self.candidates.range(range.clone()).map(|(position, _)| position);
         for position in Vec::from_iter(candidates.chain(self.cursor.undecided.range(range)).copied()) {
-            match decisions.get(&position) {
-                Some(Decision::Certified) => _ = self.progress.certified.insert(position),
-                Some(Decision::Pending) => {}
-                // Its slot has expired before the ledger has registered it, or is open.
-                None if position.anchor_slot >= decisions.closed_end
-                    || self.cursor.undecided.contains(&position) => {}
-                Some(Decision::Dropped) | None => {
-                    self.candidates.remove(&position);
-                    self.cursor.undecided.remove(&position);
-                }
+            let Some(decision) = decisions.get(&position) else { continue };
+            self.progress.denied.remove(&position);
+            self.record_heights([(position, decision)]);
+            if decision == Decision::Dropped {
+                self.candidates.remove(&position);
+                self.cursor.undecided.remove(&position);
             }
         }
-        self.progress.decided_end = self.progress.decided_end.max(decisions.closed_end);
     }
 
-    async fn search_undecided(&mut self) {
-        self.search_guarantees(self.cursor.undecided.clone()).await;
+    fn record_heights(&mut self, decisions: impl IntoIterator<Item = (ListPosition, Decision)>) {
+        for (position, decision) in decisions {
+            self.progress.heights.extend(decision.get_certified_height().map(|each| (position, each)));
+        }
     }
 
     /// Makes each of `positions` a candidate, if its guarantee is found.
     async fn search_guarantees(&mut self, positions: BTreeSet<ListPosition>) {
         let mut unknown = Vec::from_iter(positions.iter().filter(|each| !self.is_known(each)));
-        unknown.sort_by_key(|position| !self.progress.certified.contains(position));
+        unknown.sort_by_key(|position| !self.progress.heights.contains_key(position));
         // An invented report, about which validators are unsure, must not hide the others.
         let hashes = unknown.iter().take(MAX_SEARCHED_COUNT).map(|position| position.report_hash);
         let hashes = Vec::from_iter(hashes);
@@ -387,28 +397,24 @@ impl Follower {
     async fn confirm_candidates(
         &mut self,
         end_slot: Slot,
-        has_head: bool,
     ) -> Result<BTreeSet<ListPosition>, Error> {
         let client = self.client.clone();
-        if has_head {
-            let decisions = client.look_up_decisions(&self.list_unconfirmed(end_slot)).await;
-            let certified = decisions.into_iter().filter(|&(_, each)| each == Decision::Certified);
-            self.progress.certified.extend(certified.map(|(position, _)| position));
-        }
+        self.record_heights(client.look_up_decisions(&self.list_unconfirmed(end_slot)).await);
         let held = client.poll_holders(self.list_unconfirmed(end_slot), PollMode::Complete);
         let held = held.boxed().await?;
         let (mut certified, denied): (BTreeSet<_>, _) = held.keys().partition(|each| held[each]);
-        self.progress.denied = if has_head { BTreeSet::new() } else { denied };
-        certified.extend(self.progress.certified.range(..ListPosition::from_slot(end_slot)));
+        self.progress.denied = denied;
+        let heights = self.progress.heights.range(..ListPosition::from_slot(end_slot));
+        certified.extend(heights.map(|(position, _)| position));
         Ok(certified)
     }
 
     /// Returns the candidates of open slots before `end_slot` that no known event has certified.
     fn list_unconfirmed(&self, end_slot: Slot) -> Vec<VerifiedGuarantee> {
-        let Progress { decided_end, certified, .. } = &self.progress;
+        let Progress { decided_end, heights, .. } = &self.progress;
         let open = self.candidates.range(ListPosition::from_slot(*decided_end)..);
         (open.take_while(|(position, _)| position.anchor_slot < end_slot))
-            .filter(|(position, _)| !certified.contains(position))
+            .filter(|(position, _)| !heights.contains_key(position))
             .map(|(_, guarantee)| guarantee.clone())
             .collect()
     }
