@@ -54,7 +54,7 @@ impl Decisions {
 
     /// Returns the certified and the pending positions in `range`.
     pub fn list_undropped(&self, range: impl RangeBounds<ListPosition>) -> BTreeSet<ListPosition> {
-        let undropped = self.by_position.range(range).filter(|(_, &each)| each > Decision::Dropped);
+        let undropped = self.by_position.range(range).filter(|&(_, &each)| each > Decision::Dropped);
         undropped.map(|(&position, _)| position).collect()
     }
 
@@ -98,6 +98,8 @@ impl Client {
     }
 
     /// Returns the decision about each of `guarantees` that has one. A failed request gives none.
+    ///
+    /// Like a count of holders, it relies on the last known validators after the schedule has ended.
     pub(crate) async fn look_up_decisions(
         &self,
         guarantees: &[VerifiedGuarantee],
@@ -112,7 +114,11 @@ impl Client {
             let lookup = async move {
                 let ((core, first), (_, last)) = (group[0], group[group.len() - 1]);
                 let slots = first.anchor_slot..last.anchor_slot.saturating_add(1);
-                let decisions = self.fetch_decisions_of(&[core], slots).await.unwrap_or_default();
+                let mut result = self.fetch_decisions_of(&[core], slots.clone()).await;
+                if let Err(Error::UnknownEpoch { .. }) = result {
+                    result = self.trust_last_known_roster().fetch_decisions_of(&[core], slots).await;
+                }
+                let decisions = result.unwrap_or_default();
                 let decide = |(_, position): &_| Some((*position, decisions.get(position)?));
                 Vec::from_iter(group.iter().filter_map(decide))
             };

@@ -214,7 +214,7 @@ impl Client {
             start = start.max(head.retained_start);
             let mut slot_count = PAGE_SLOTS;
             while start < end
-                && let slots = start..start.saturating_add(slot_count).min(end)
+                && let slots = (start..start.saturating_add(slot_count).min(end))
                 && let Ok(decisions) = self.fetch_decisions_of(&[core], slots.clone()).await
                 && decisions.closed_end > start
             {

@@ -215,9 +215,7 @@ impl Backend {
             return Ok(state);
         };
         let slot = guarantee.anchor_slot();
-        let (overtaken_ranges, first_retained) =
-            client.find_listed_anchors(slot..slot.saturating_add(1)).await?;
-        if first_retained > slot && overtaken_ranges.is_empty() {
+        if client.find_first_retained_anchor(slot).await? > slot {
             return Ok(PackageState::Unknown);
         }
         // Without proof of its exclusion, the package is still guaranteed.

@@ -98,7 +98,7 @@ impl Client {
         anchor_slot: Slot,
         package_hash: WorkPackageHash,
     ) -> Result<Verdict, Error> {
-        if anchor_slot < self.refresh_ledger_head().await?.retained_start {
+        if anchor_slot < self.refresh_ledger_head().await?.get_complete_start() {
             return Ok(Verdict::PastRetention);
         }
         let mut slots =
