@@ -43,7 +43,8 @@ impl Client {
         let decisions = self.look_up_decisions(guarantees).await;
         let undecided = guarantees.iter().filter(|&each| !decisions.contains_key(&each.into()));
         let held = self.poll_holders(undecided.cloned().collect(), PollMode::Complete).await?;
-        let head_time = Duration::from_millis(self.get_ledger_head().map_or(0, |head| head.time_ms));
+        let head_time =
+            Duration::from_millis(self.get_ledger_head().map_or(0, |head| head.time_ms));
         let slot = self.get_current_slot().max(self.parameters().get_slot(head_time));
         let settled_end = self.parameters().get_settled_anchor_end(slot);
         let decide = |position: ListPosition| match decisions.get(&position) {

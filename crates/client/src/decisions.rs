@@ -54,7 +54,8 @@ impl Decisions {
 
     /// Returns the certified and the pending positions in `range`.
     pub fn list_undropped(&self, range: impl RangeBounds<ListPosition>) -> BTreeSet<ListPosition> {
-        let undropped = self.by_position.range(range).filter(|&(_, &each)| each > Decision::Dropped);
+        let undropped =
+            self.by_position.range(range).filter(|&(_, &each)| each > Decision::Dropped);
         undropped.map(|(&position, _)| position).collect()
     }
 
@@ -66,7 +67,11 @@ impl Decisions {
     ) -> Slot {
         let mut unknown = self.by_position.keys().filter(|position| !is_known(position));
         let page_end = unknown.nth(MAX_PAGE_LEN - 1).map(|last| last.anchor_slot.saturating_add(1));
-        page_end.unwrap_or(Slot::MAX).min(anchor_slots.end).min(self.closed_end).max(anchor_slots.start)
+        page_end
+            .unwrap_or(Slot::MAX)
+            .min(anchor_slots.end)
+            .min(self.closed_end)
+            .max(anchor_slots.start)
     }
 }
 
@@ -80,7 +85,8 @@ impl Client {
         let mut decisions = Decisions { closed_end: Slot::MAX, ..Decisions::default() };
         for slots in self.fetch_slot_events(cores, anchor_slots).boxed().await? {
             decisions.closed_end = decisions.closed_end.min(slots.closed_end);
-            decisions.complete_start = decisions.complete_start.max(slots.header.get_complete_start());
+            decisions.complete_start =
+                decisions.complete_start.max(slots.header.get_complete_start());
             for event in slots.events {
                 let (anchor_slot, report_hash) =
                     (event.entry.anchor_slot, event.entry.report_hash.into());
@@ -116,7 +122,8 @@ impl Client {
                 let slots = first.anchor_slot..last.anchor_slot.saturating_add(1);
                 let mut result = self.fetch_decisions_of(&[core], slots.clone()).await;
                 if let Err(Error::UnknownEpoch { .. }) = result {
-                    result = self.trust_last_known_roster().fetch_decisions_of(&[core], slots).await;
+                    result =
+                        self.trust_last_known_roster().fetch_decisions_of(&[core], slots).await;
                 }
                 let decisions = result.unwrap_or_default();
                 let decide = |(_, position): &_| Some((*position, decisions.get(position)?));

@@ -237,7 +237,8 @@ impl Client {
         anchor_slots: Range<Slot>,
     ) -> Result<ListedPage, Error> {
         let (cores, is_known) = (&[core].into(), &|_: &_| false);
-        let listing = Listing { client: self, epoch, cores, max_lister_count: usize::MAX, is_known };
+        let listing =
+            Listing { client: self, epoch, cores, max_lister_count: usize::MAX, is_known };
         listing.run_page(anchor_slots, PAGE_SLOTS).await
     }
 
@@ -263,7 +264,8 @@ impl Client {
     ) -> Result<Vec<VerifiedGuarantee>, Error> {
         let mut peers = Vec::from_iter(epoch.roster().validators.iter().map(Validator::to_peer));
         self.shuffle(&mut peers);
-        peers.sort_by_cached_key(|peer| Reverse(self.endpoint.get_peer_state(&peer.id).answered_at));
+        peers
+            .sort_by_cached_key(|peer| Reverse(self.endpoint.get_peer_state(&peer.id).answered_at));
         self.copy_listed(&peers, positions).await
     }
 

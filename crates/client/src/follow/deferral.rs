@@ -86,7 +86,7 @@ impl Follower {
             let may_be_exporter = |position: &ListPosition| {
                 let other_height = heights.get(position);
                 let is_waiting = !positions.contains(position)
- && (other_height.is_none() || position.anchor_slot <= anchor_slot);
+                    && (other_height.is_none() || position.anchor_slot <= anchor_slot);
                 let is_certified_first = other_height.is_some() && other_height <= height;
                 is_waiting
                     || position.anchor_slot > anchor_slot && (!is_settled || is_certified_first)

@@ -207,7 +207,8 @@ impl Follower {
             self.scatter_deadline = Instant::now() + self.client.parameters().slot_duration();
         }
         let overtaking = self.list_overtaking_importers(&accepted, import_keys, slot).boxed().await;
-        self.certified = OrderedPackages::fetch(&self.client, &self.cursor, accepted, import_keys).await;
+        self.certified =
+            OrderedPackages::fetch(&self.client, &self.cursor, accepted, import_keys).await;
         self.disputed = disputed;
         self.candidates.retain(|position, _| !self.certified.contains(position));
         self.certified.uncertain.extend(overtaking);

@@ -5,7 +5,11 @@
 //! to find new packages early. A candidate is certified by an event or by a quorum of holders, so a
 //! follower continues while the ledger is halted.
 
-use std::{collections::{BTreeMap, BTreeSet}, ops::Range, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    time::Duration,
+};
 
 use coreguard_ledger::{Header, Height};
 use coreguard_network::TrafficClass;
@@ -111,18 +115,22 @@ impl Follower {
             return Ok(());
         }
         let first_slot = progress.closed_end.max(progress.settled_end);
-        let importer_slot = self.list_candidates(first_slot..Slot::MAX, SAMPLED_LISTER_COUNT).await?;
+        let importer_slot =
+            self.list_candidates(first_slot..Slot::MAX, SAMPLED_LISTER_COUNT).await?;
         self.progress.last_importer_slot = self.progress.last_importer_slot.max(importer_slot);
         // An exporter may arrive after its core was listed, and later still at the sampled listers.
         while let Some(slot) = self.progress.last_importer_slot {
             let anchor_slots = first_slot..slot.saturating_add(1);
-            self.progress.last_importer_slot = self.list_candidates(anchor_slots, usize::MAX).await?;
+            self.progress.last_importer_slot =
+                self.list_candidates(anchor_slots, usize::MAX).await?;
         }
         if Instant::now() < self.scatter_deadline {
             let unconfirmed = self.list_unconfirmed(Slot::MAX);
             let held = client.poll_holders(unconfirmed, PollMode::Repeated).boxed().await?;
-            let held = held.into_iter().filter_map(|(position, is_held)| is_held.then_some(position));
-            self.select_candidates(held.chain(self.progress.heights.keys().copied()).collect()).await?;
+            let held =
+                held.into_iter().filter_map(|(position, is_held)| is_held.then_some(position));
+            self.select_candidates(held.chain(self.progress.heights.keys().copied()).collect())
+                .await?;
         }
         Ok(())
     }
@@ -237,7 +245,11 @@ impl Follower {
     }
 
     /// Returns the first retained anchor slot, or zero if no slot of the cursor can have expired.
-    async fn find_retained_start(&self, epoch: &Epoch, head: Option<Header>) -> Result<Slot, Error> {
+    async fn find_retained_start(
+        &self,
+        epoch: &Epoch,
+        head: Option<Header>,
+    ) -> Result<Slot, Error> {
         if let Some(head) = head {
             return Ok(head.get_complete_start());
         }
@@ -273,7 +285,8 @@ impl Follower {
         let is_waiting = |each: &_| !denied.contains(each) || each.anchor_slot >= retained_start;
         self.candidates.retain(|position, _| is_waiting(position));
         self.cursor.undecided.retain(is_waiting);
-        let first = [positions.first(), self.cursor.undecided.first(), self.candidates.keys().next()];
+        let first =
+            [positions.first(), self.cursor.undecided.first(), self.candidates.keys().next()];
         let first_slot = first.into_iter().flatten().map(|position| position.anchor_slot).min();
         self.check_expiry(first_slot, retained_start)
     }
@@ -288,7 +301,11 @@ impl Follower {
 
     /// Reads one page of the closed slots from `start` on, and adds its guarantees to the candidates.
     /// Returns `None` if the validators lack its events.
-    async fn read_closed_slots(&mut self, epoch: &Epoch, start: Slot) -> Result<Option<ClosedSlots>, Error> {
+    async fn read_closed_slots(
+        &mut self,
+        epoch: &Epoch,
+        start: Slot,
+    ) -> Result<Option<ClosedSlots>, Error> {
         let (client, cores) = (self.client.clone(), self.list_cores());
         let end = start.saturating_add(self.progress.scope_slots);
         // A package can import from one with a later anchor slot in its signing window.
@@ -302,7 +319,9 @@ impl Follower {
         let mut positions =
             decisions.list_undropped(..ListPosition::from_slot(get_window_end(end_slot)));
         positions.retain(|position| !self.cursor.is_finished(position));
-        self.record_heights(positions.iter().filter_map(|&each| Some((each, decisions.get(&each)?))));
+        self.record_heights(
+            positions.iter().filter_map(|&each| Some((each, decisions.get(&each)?))),
+        );
         let (certified, pending): (BTreeSet<_>, BTreeSet<_>) = (positions.iter())
             .filter(|position| !self.candidates.contains_key(position))
             .partition(|position| self.progress.heights.contains_key(position));
@@ -326,7 +345,8 @@ impl Follower {
         let next_slot = self.progress.next_revisited_slot.max(retained_start);
         let slots = (slots.range(..retained_start).chain(slots.range(next_slot..)))
             .chain(slots.range(retained_start..next_slot));
-        let slots = Vec::from_iter(slots.take(MAX_REVISITED_SLOT_COUNT).map(|&slot| slot..slot + 1));
+        let slots =
+            Vec::from_iter(slots.take(MAX_REVISITED_SLOT_COUNT).map(|&slot| slot..slot + 1));
         let fetches = slots.iter().map(|slots| client.fetch_decisions_of(&cores, slots.clone()));
         for (decisions, slots) in join_all(fetches).boxed().await.into_iter().zip(slots) {
             self.progress.next_revisited_slot = slots.end;
@@ -337,10 +357,12 @@ impl Follower {
 
     /// Applies `decisions`, which cover `anchor_slots`, to the candidates and the undecided positions.
     fn apply_decisions(&mut self, decisions: &Decisions, anchor_slots: Range<Slot>) {
-        let range = ListPosition::from_slot(anchor_slots.start)
-            ..ListPosition::from_slot(anchor_slots.end);
+        let range =
+            ListPosition::from_slot(anchor_slots.start)..ListPosition::from_slot(anchor_slots.end);
         let candidates = self.candidates.range(range.clone()).map(|(position, _)| position);
-        for position in Vec::from_iter(candidates.chain(self.cursor.undecided.range(range)).copied()) {
+        for position in
+            Vec::from_iter(candidates.chain(self.cursor.undecided.range(range)).copied())
+        {
             let Some(decision) = decisions.get(&position) else { continue };
             self.progress.denied.remove(&position);
             self.record_heights([(position, decision)]);
@@ -353,7 +375,9 @@ impl Follower {
 
     fn record_heights(&mut self, decisions: impl IntoIterator<Item = (ListPosition, Decision)>) {
         for (position, decision) in decisions {
-            self.progress.heights.extend(decision.get_certified_height().map(|each| (position, each)));
+            self.progress
+                .heights
+                .extend(decision.get_certified_height().map(|each| (position, each)));
         }
     }
 

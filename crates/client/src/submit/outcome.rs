@@ -59,7 +59,8 @@ impl Client {
             if self.skip_expired_anchors(package.anchor_slot).await > package.anchor_slot {
                 verdict = Some(Verdict::PastRetention);
             } else if slot >= parameters.get_settled_slot(package.anchor_slot) {
-                verdict = Some(self.fetch_package_verdict(package).await.unwrap_or(Verdict::Pending));
+                verdict =
+                    Some(self.fetch_package_verdict(package).await.unwrap_or(Verdict::Pending));
             }
             match verdict {
                 Some(Verdict::Expired) => return Err(SubmitError::Expired(cause)),

@@ -326,9 +326,10 @@ fn overtaken_package_is_listed() {
             let listed = client.list_guarantees(0, 0..Slot::MAX).await.unwrap();
             Vec::from_iter(listed.iter().map(|guarantee| guarantee.package_hash()))
         };
+        // The empty slots of the jumps cost few requests.
+        let start_time = tokio::time::Instant::now();
         assert_eq!(list_hashes().await, expected);
-        let (ranges, _) = client.find_listed_anchors(0..Slot::MAX).await.unwrap();
-        assert!(ranges.iter().map(|range| range.len()).sum::<usize>() < 1_000, "{ranges:?}");
+        assert!(start_time.elapsed() < cluster.parameters().slot_duration());
         cluster.kill(0..2);
         assert_eq!(list_hashes().await, expected);
         cluster.restart(0..2).await;
