@@ -19,6 +19,7 @@ mod false_mappings;
 mod faulty_third;
 mod final_answers;
 mod follow;
+mod follow_decisions;
 mod guaranteed_parents;
 mod guarantors;
 mod handover;

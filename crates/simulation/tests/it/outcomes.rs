@@ -45,7 +45,7 @@ fn assert_failure(result: Result<VerifiedReceipt, SubmitError>, outcome: &str, c
     assert!(summary.contains(outcome) && summary.contains(cause), "{message}");
 }
 
-fn fill_disks(cluster: &Cluster, hosts: impl IntoIterator<Item = HostIndex>) {
+pub fn fill_disks(cluster: &Cluster, hosts: impl IntoIterator<Item = HostIndex>) {
     let fault = Fault { kind: FaultKind::NoSpace, after_operations: 0 };
     hosts.into_iter().for_each(|host| cluster.get_host(host).disk.set_fault(Some(fault)));
 }
