@@ -32,7 +32,8 @@ pub enum Error {
     )]
     UnknownEpoch { epoch: EpochIndex, end_epoch: EpochIndex },
     #[error(
-        "too few validators confirm the schedule record of epoch {0}; check the network's status and retry"
+        "validators have a schedule record of epoch {0}, but none proves that it is final; check \
+         the network's status and retry"
     )]
     UnconfirmedRecord(EpochIndex),
     #[error(transparent)]

@@ -49,7 +49,6 @@ mod program_input;
 mod read;
 mod read_retries;
 mod receipts;
-mod record_comparison;
 mod sampling;
 mod segments;
 mod status;
@@ -68,7 +67,6 @@ pub use listing::ListedPage;
 pub use local_run::LocalRun;
 pub use program_input::{is_program_input, may_have_program_input};
 pub use read::{compute_file_root, is_published_file};
-pub use record_comparison::ContradictedRecord;
 pub use status::{NetworkStatus, ReplacedValidator, RollupStatus, ValidatorStatus};
 pub use submit::{
     AttemptError, Cause, ClockOffset, EventHandler, EventKind, Evidence, Journal, JournalEntry,

@@ -204,7 +204,7 @@ impl Client {
             Ok(self.recovery.collect_certificate(guarantee, COLLECT_TIMEOUT).await?)
         };
         let certificate = self.run_with_clock_sync(collect).await?;
-        let schedule = self.confirm_signers(guarantee, &certificate).await?;
+        let schedule = self.schedule.clone();
         let guarantee = guarantee.clone();
         Ok(run_blocking(Pool::Short, move || {
             VerifiedReceipt::new(&schedule, guarantee, certificate)

@@ -18,6 +18,11 @@ pub const MAX_AGGREGATED_STATEMENTS: usize = 5;
 /// The most schedule records in a block.
 pub const MAX_BLOCK_RECORDS: usize = 8;
 
+/// Returns the age of the head from which the ledger counts as halted. It outlasts several failed rounds.
+pub fn get_halt_timeout(block_interval: Duration) -> Duration {
+    Duration::from_secs(20) + 3 * block_interval
+}
+
 /// What voters sign. Every field has a fixed length.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Encode, Decode)]
 pub struct Header {
@@ -46,7 +51,7 @@ pub struct Header {
     pub next_voters_hash: Hash,
     /// The epoch after the last final schedule record.
     pub schedule_end_epoch: EpochIndex,
-    /// The hash chain of the schedule records since the first block.
+    /// The hash chain of all final schedule records.
     pub schedule_hash: Hash,
     /// The hash of the rest of the state.
     pub state_root: Hash,
@@ -75,6 +80,13 @@ impl Header {
         slot.min(parameters.get_expiry_slot(self.retained_start) - 1)
     }
 
+    /// Returns the block's time, but at most the end of its voters' epoch. Retired keys can sign any
+    /// time, and that end is then in the past.
+    pub fn get_proven_time(&self, parameters: &Parameters) -> Duration {
+        let end_slot = parameters.get_epoch_start(self.voter_epoch.saturating_add(1));
+        Duration::from_millis(self.time_ms).min(parameters.get_slot_start(end_slot))
+    }
+
     /// Returns the key by which heads are compared.
     pub fn get_position(&self) -> Position {
         Position { voter_epoch: self.voter_epoch, height: self.height }
@@ -95,6 +107,8 @@ pub struct Position {
 pub struct Origin {
     /// The record of the present epoch, or the last one. Its validators sign the first block.
     pub record: ScheduleRecord,
+    /// The hash chain of the records before it.
+    pub base_hash: Hash,
     /// The key that signs the record after it.
     pub authority: Public,
     /// The time up to which retention has elapsed.

@@ -30,7 +30,7 @@ mod voters;
 
 pub use block::{
     Block, BlockError, Body, CertifiedBlock, Header, MAX_AGGREGATED_STATEMENTS, MAX_BLOCK_RECORDS,
-    MAX_LISTED_ENTRIES, MAX_STATEMENTS_LEN, Origin, Position,
+    MAX_LISTED_ENTRIES, MAX_STATEMENTS_LEN, Origin, Position, get_halt_timeout,
 };
 pub use compact::CompactBlock;
 pub use entry::{Entry, Status};

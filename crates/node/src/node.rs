@@ -177,8 +177,13 @@ impl Node {
         let peers = Peers { chain: chain.clone(), endpoint: endpoint.clone() };
         let floor_keeper = FloorKeeper::start(peers.clone(), files.clone(), floor, &supervisor);
         let bootstrap_peers = settings.bootstrap_peers.clone();
-        let schedule =
-            ScheduleFollower::start(peers.clone(), schedule_log, bootstrap_peers, &supervisor);
+        let schedule = ScheduleFollower::start(
+            peers.clone(),
+            schedule_log,
+            bootstrap_peers,
+            floor_keeper.clone(),
+            &supervisor,
+        );
         ClockChecker::start(peers.clone(), schedule.clone(), &supervisor);
 
         let cache_bytes = (settings.cache_mib as usize) << 20;

@@ -233,8 +233,6 @@ impl Server {
             GetSchedule: Anyone => schedule.serve_schedule,
             GetScheduleRange: Anyone => schedule.serve_schedule_range,
             OfferSchedule: Anyone => schedule.handle_schedule_offer,
-            GetProposal: Anyone => schedule.serve_proposal,
-            OfferProposal: Anyone => schedule.handle_proposal,
 
             GetLotteryStatus: Anyone => tickets.serve_status,
             SubmitTicket: Validators => tickets.handle_submission,

@@ -117,8 +117,6 @@ define_methods! {
     GetSchedule = GET_SCHEDULE: Small<EpochIndex> => Records;
     GetScheduleRange = GET_SCHEDULE_RANGE: Small<ScheduleRequest> => Records;
     OfferSchedule = OFFER_SCHEDULE: Records => Small<EpochIndex>;
-    GetProposal = GET_PROPOSAL: Small<EpochIndex> => Records;
-    OfferProposal = OFFER_PROPOSAL: Records => Small<bool>;
 
     SubmitTicket = SUBMIT_TICKET: Small<TicketMessage> => ();
     ForwardTicket = FORWARD_TICKET: Small<TicketMessage> => ();

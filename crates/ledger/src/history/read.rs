@@ -1,7 +1,7 @@
 //! What any client may ask a validator, and the proofs with which the validator answers.
 
 use coreguard_protocol::{
-    CoreIndex, Parameters, Slot,
+    ChainSuffix, CoreIndex, EpochIndex, Parameters, Slot,
     codec::{Decode, Encode},
 };
 
@@ -41,13 +41,15 @@ pub enum ReadQuery {
     Ranges(Vec<RangeQuery>),
     /// The events that have certified or dropped these entries.
     Decisions(Vec<Entry>),
+    /// As [`Self::Keys`], with the hashes of the head's schedule records from this epoch on.
+    Schedule(EpochIndex),
 }
 
 impl ReadQuery {
     /// Returns whether the query is within the limits, and names only cores below `core_count`.
     pub fn is_valid(&self, core_count: CoreIndex) -> bool {
         match self {
-            Self::Head | Self::Keys => true,
+            Self::Head | Self::Keys | Self::Schedule(_) => true,
             Self::Ranges(queries) => {
                 let event_count: usize =
                     queries.iter().map(|query| usize::from(query.max_count)).sum();
@@ -81,6 +83,7 @@ pub enum ReadAnswer {
     Ranges(Vec<RangeAnswer>),
     /// Only those that the validator has. Nothing proves that there is no other.
     Decisions(Vec<EventProof>),
+    Schedule(Vec<KeyAnnouncement>, ChainSuffix),
 }
 
 /// Where a range starts.

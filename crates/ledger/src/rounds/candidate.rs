@@ -37,10 +37,8 @@ impl Candidate {
             host.get_origin()
                 .is_some_and(|own| is_origin_acceptable(parameters, round, origin, &own))
         });
-        let first_epoch = records.0.first().map(|signed| signed.record.first_epoch);
-        let are_records_known =
-            first_epoch.is_none_or(|epoch| host.get_records(epoch, records.0.len()) == *records);
-        if !is_origin_known || !are_records_known {
+        if !is_origin_known || records.0.iter().any(|signed| host.has_other_record(&signed.record))
+        {
             return Err(POLL_INTERVAL);
         }
         if header.time_ms == context.state.header().time_ms {

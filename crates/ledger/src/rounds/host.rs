@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use coreguard_protocol::{
-    EpochIndex, Public, RecordList,
+    EpochIndex, Public, RecordList, ScheduleRecord,
     codec::{Decode, Encode},
 };
 use parking_lot::{Mutex, RwLock};
@@ -27,8 +27,13 @@ pub trait Host {
     /// Returns what this validator would put in the first block, once it knows that.
     fn get_origin(&self) -> Option<Origin>;
 
-    /// Returns up to `max_count` schedule records, from the one that covers `first_epoch`.
+    /// Returns up to `max_count` schedule records, from the one that covers `first_epoch`. They include
+    /// those that the authority has offered, which are not final yet.
     fn get_records(&self, first_epoch: EpochIndex, max_count: usize) -> RecordList;
+
+    /// Returns whether the validator already uses a different record for the first epoch of `record`.
+    /// It has that one from before the first block, and may have signed by it.
+    fn has_other_record(&self, record: &ScheduleRecord) -> bool;
 
     /// Returns whether the store has the shard of a report that matches all fields of `entry`, or
     /// `None` if it cannot tell.

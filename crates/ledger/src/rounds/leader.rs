@@ -172,8 +172,10 @@ impl Leader {
             || self.round == 0
                 && state.header().height > 0
                 && self.proposer.count_most_common() >= quorum;
-        let start_time =
-            if is_complete { self.due_time } else { self.due_time.max(self.collection_end) };
+        // The authority waits for each record, and the schedule may be about to end.
+        let has_record = !context.host.get_records(state.get_schedule_end_epoch(), 1).0.is_empty();
+        let due_time = if has_record { context.now } else { self.due_time };
+        let start_time = if is_complete { due_time } else { due_time.max(self.collection_end) };
         if context.now < start_time {
             return Some(start_time);
         }

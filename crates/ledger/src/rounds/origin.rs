@@ -35,7 +35,8 @@ pub fn is_origin_acceptable(
         Duration::from_millis(own.retention_time_ms).saturating_sub(MIN_DELETION_DELAY);
     let deletion_slot = parameters.get_slot(deletion_time);
     let complete_starts = parameters.get_oldest_retained_anchor(deletion_slot)..=own.complete_start;
-    (&own.record, own.authority) == (&proposed.record, proposed.authority)
+    (&own.record, own.base_hash, own.authority)
+        == (&proposed.record, proposed.base_hash, proposed.authority)
         && retention_times.contains(&proposed.retention_time_ms)
         && complete_starts.contains(&proposed.complete_start)
 }

@@ -79,7 +79,7 @@ impl Proposer {
             let may_retry = !state.header().height.is_multiple_of(2);
             oversized_groups = (may_retry && !is_complete).then_some(groups);
         }
-        // A record that too few voters know fails the round, which must not halt the ledger.
+        // A record that voters contradict fails the round, which must not halt the ledger.
         if round == 0 && body.origin.is_none() {
             let records = host.get_records(state.get_schedule_end_epoch(), MAX_BLOCK_RECORDS);
             body.records = RecordList(state.select_valid_records(records.0.into_iter()));

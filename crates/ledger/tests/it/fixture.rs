@@ -60,7 +60,13 @@ impl Fixture {
         let authority = create_seed(u16::MAX).derive_signing_key().public();
         Self {
             network: Network::new(parameters, authority, record.clone()).unwrap().into(),
-            origin: Origin { record, authority, retention_time_ms: 0, complete_start: 0 },
+            origin: Origin {
+                record,
+                base_hash: [0; 32],
+                authority,
+                retention_time_ms: 0,
+                complete_start: 0,
+            },
             secrets: Vec::from_iter(
                 (0..validator_count).map(|index| VoterSecret::new(&create_seed(index))),
             ),

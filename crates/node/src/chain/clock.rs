@@ -104,13 +104,13 @@ impl ClockChecker {
         }
     }
 
-    /// Fetches any records that `peer` has in addition, and returns whether its clock agrees.
+    /// Notes any records that `peer` has in addition, and returns whether its clock agrees.
     async fn compare_with(&self, peer: &PeerDetails) -> Option<bool> {
         let send_time = self.chain.now();
         let status = self.peers.call::<GetNodeStatus>(peer, &()).await.ok()?;
         let plausible_times =
             send_time.saturating_sub(MAX_CLOCK_SKEW)..=self.chain.now() + MAX_CLOCK_SKEW;
-        self.schedule.fetch_schedule(peer, status.schedule_end_epoch).await;
+        self.schedule.note_claim(peer, status.schedule_end_epoch);
         Some(plausible_times.contains(&Duration::from_millis(status.time_ms)))
     }
 }

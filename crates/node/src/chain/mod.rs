@@ -5,22 +5,22 @@
 //! | `agreement` | Records which readings of the clock peers have confirmed |
 //! | `clock` | Compares the clock with those of peers |
 //! | `floor` | Keeps the time from going back |
-//! | `later_rosters` | Decides whether the validators of later epochs prove a floor |
+//! | `offers` | Keeps the records that wait for a block |
 //! | `retention` | Reads from the ledger's head which slots are retained |
-//! | `schedule` | Follows and serves the schedule records, and keeps the mesh current |
-//! | `schedule_comparison` | Replaces a record that two thirds of the validators contradict |
+//! | `schedule` | Serves and stores the schedule records, takes offers, and keeps the mesh current |
 //! | `schedule_log` | Keeps the records on disk |
+//! | `schedule_sync` | Fetches final records, and replaces those that a head contradicts |
 //! | `peers` | Samples and queries connected validators |
 
 mod agreement;
 mod clock;
 mod floor;
-mod later_rosters;
+mod offers;
 mod peers;
 mod retention;
 mod schedule;
-mod schedule_comparison;
 mod schedule_log;
+mod schedule_sync;
 
 use std::{ops::Range, sync::Arc, time::Duration};
 
@@ -48,6 +48,7 @@ use crate::{LedgerProbe, timing::Timing};
 /// The schedule and the slot clock, as one validator sees them.
 pub struct Chain {
     pub schedule: Arc<Schedule>,
+    pub offers: offers::Offers,
     pub agreement: ClockAgreement,
     pub own_key: Public,
     pub timing: Timing,
@@ -72,6 +73,7 @@ impl Chain {
         Self {
             timing: Timing::new(schedule.parameters()),
             schedule,
+            offers: Default::default(),
             agreement: ClockAgreement::new(clock.clone()),
             own_key,
             ledger: Arc::default(),

@@ -121,6 +121,11 @@ impl Driver {
         let effects = self.replica.take_effects();
         // A checkpoint discards the blocks, and so must already find their events.
         self.store_events(&effects.blocks);
+        for FinalBlock { block, .. } in &effects.blocks {
+            // After a gap or a contradiction, the chain fetches the records from peers.
+            let _ =
+                self.ledger.handles.peers.chain.schedule.extend(block.block.body.records.clone());
+        }
         (effects, next_time)
     }
 

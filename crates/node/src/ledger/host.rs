@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use coreguard_ledger::{Entry, Host, Origin};
-use coreguard_protocol::{ChainView, EpochIndex, PeerId, Public, RecordList};
+use coreguard_protocol::{ChainView, EpochIndex, PeerId, Public, RecordList, ScheduleRecord};
 
 use super::Ledger;
 
@@ -30,6 +30,7 @@ impl Host for Ledger {
         let first_stored_anchor = self.handles.custody.catalog.get_first_stored_anchor();
         let retention_time = chain.get_origin_retention_time(time, first_stored_anchor);
         Some(Origin {
+            base_hash: chain.schedule.compute_chain_hash(record.first_epoch)?,
             authority: chain.schedule.get_signer(record.epochs().end),
             record,
             retention_time_ms: retention_time.as_millis() as u64,
@@ -38,7 +39,12 @@ impl Host for Ledger {
     }
 
     fn get_records(&self, first_epoch: EpochIndex, max_count: usize) -> RecordList {
-        self.handles.peers.chain.schedule.get_records(first_epoch, max_count)
+        self.handles.peers.chain.list_next_records(first_epoch, max_count)
+    }
+
+    fn has_other_record(&self, record: &ScheduleRecord) -> bool {
+        let own = self.handles.peers.chain.schedule.find_record(record.first_epoch);
+        own.is_some_and(|own| own != *record)
     }
 
     fn find_shard(&self, entry: &Entry) -> Option<bool> {

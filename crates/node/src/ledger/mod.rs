@@ -150,7 +150,17 @@ impl Ledger {
         supervisor.spawn_service("ledger sync", this.clone().synchronize());
         supervisor.spawn_service("ledger holdings", this.clone().maintain_holdings());
         supervisor.spawn_service("ledger events", this.clone().maintain_events());
+        supervisor.spawn_service("ledger offers", this.clone().follow_offers());
         this
+    }
+
+    /// Lets a leader propose an offered schedule record at once.
+    async fn follow_offers(self: Arc<Self>) {
+        let mut offers = self.handles.peers.chain.offers.subscribe();
+        while offers.changed().await.is_ok() {
+            // The channel closes only at shutdown.
+            let _ = self.commands.send(Command::Wake);
+        }
     }
 
     pub fn get_status(&self) -> LedgerStatus {

@@ -10,7 +10,7 @@ use coreguard_ledger::{
     CertifiedHeader, CoreHistory, EventTrees, KeyAnnouncement, MAX_READ_WAIT_MS, Read, ReadAnswer,
     ReadQuery, ReadReply, State,
 };
-use coreguard_protocol::{Parameters, PeerId, Reason, codec};
+use coreguard_protocol::{ChainView, PeerId, Reason, Schedule, codec};
 use coreguard_runtime::{Pool, run_blocking};
 use parking_lot::Mutex;
 use tokio::{
@@ -58,17 +58,22 @@ impl ServedHead {
         self.cache.lock().replies.get(query).cloned()
     }
 
-    /// Returns `None` if an event is missing. It blocks on the disk.
+    /// Returns `None` if an event or a record is missing. It blocks on the disk.
     fn encode_reply(
         &self,
         source: &EventStore,
-        parameters: &Parameters,
+        schedule: &Schedule,
         query: ReadQuery,
     ) -> Option<Bytes> {
+        let parameters = schedule.parameters();
         let get_history = |core| CoreHistory { source, parameters, trees: &self.trees, core };
         let answer = match &query {
             ReadQuery::Head => ReadAnswer::Head,
             ReadQuery::Keys => ReadAnswer::Keys((self.keys)()),
+            ReadQuery::Schedule(first_epoch) => {
+                let epochs = *first_epoch..self.certified.header.schedule_end_epoch;
+                ReadAnswer::Schedule((self.keys)(), schedule.get_chain_suffix(epochs)?)
+            }
             ReadQuery::Ranges(queries) => {
                 let answers =
                     queries.iter().map(|query| get_history(query.core).answer_range(query));
@@ -135,7 +140,7 @@ impl Ledger {
             let encode = move || {
                 // The job keeps the permit, because it outlasts a cancelled request.
                 let _permit = permit;
-                head.encode_reply(this.events.get()?, this.handles.peers.chain.parameters(), query)
+                head.encode_reply(this.events.get()?, &this.handles.peers.chain.schedule, query)
             };
             run_blocking(Pool::Short, encode).await.ok_or(Reason::NotSynced)
         };

@@ -56,12 +56,9 @@ pub const LIST_GUARANTEES: u8 = 208;
 pub const GET_NODE_STATUS: u8 = 209;
 /// `-> Epoch Index`, `<- RecordList` that starts at that epoch and may stop before the end.
 pub const GET_SCHEDULE: u8 = 210;
-/// `-> RecordList`, `<- Epoch Index` at which the acceptor's durable schedule now ends.
+/// `-> RecordList`, `<- Epoch Index` at which the acceptor's durable schedule ends, once a block has
+/// made the records final, or after a timeout.
 pub const OFFER_SCHEDULE: u8 = 211;
-/// `-> Epoch Index`, `<- Proposal` of a record that starts there, or an empty message.
-pub const GET_PROPOSAL: u8 = 229;
-/// `-> Proposal`, `<- Bool`: whether it is durable, or else superseded.
-pub const OFFER_PROPOSAL: u8 = 227;
 /// `-> ReportGuarantee`, `-> len++[Validator Index ++ ShardParts]` for the acceptor's row, then any
 /// number of `<- RelayReply`.
 pub const RELAY_SHARDS: u8 = 212;

@@ -4,14 +4,13 @@
 
 use std::{
     fs,
-    future::{pending, poll_fn, ready},
+    future::{pending, ready},
     io::{self, Write},
     net::SocketAddr,
     num::NonZeroU32,
     os::{fd::AsRawFd, unix::fs::symlink},
     path::{Path, PathBuf},
     sync::Arc,
-    task::Poll,
     time::Duration,
 };
 
@@ -24,7 +23,7 @@ use coreguard_client::{
 };
 use coreguard_network::simulation::{Link, get_address};
 use coreguard_protocol::{
-    ChainView, Proposal, Reason, RecordList, Schedule, ScheduleRecord, Slot, ValIndex, Validator,
+    ChainView, RecordList, Schedule, ScheduleRecord, Slot, ValIndex, Validator,
     codec::{self, Encode},
     development,
     hex::to_hex,
@@ -388,34 +387,36 @@ fn dry_run_predicts_the_changes_and_signs_nothing() {
 }
 
 #[test]
-fn moved_authority_signs_the_record_that_only_a_stopped_validator_holds() {
+fn moved_authority_and_a_validator_that_has_its_unsent_record_do_not_split_the_schedule() {
     run_with_operator(async |cluster, mut operator| {
-        let (client, records_path, state_path) = operator.prepare_process(cluster).await;
-        let mut authority =
-            Authority::open(client.clone(), operator.planner.clone(), records_path.clone())
-                .unwrap();
-        // The process ends after it has saved a record, and before it has sent it.
-        let target = authority.load_target(&state_path).unwrap();
-        let mut advance = Box::pin(authority.advance(&target));
-        poll_fn(|context| {
-            assert!(advance.as_mut().poll(context).is_pending());
-            let is_signed = client.schedule().end_epoch() == 3;
-            if is_signed { Poll::Ready(()) } else { Poll::Pending }
-        })
-        .await;
-        cluster.kill(cluster.list_hosts());
-        drop(advance);
-        drop(authority);
-        client.close().await;
+        save_pending_record(cluster, &operator, &operator.state);
+        let records_path = operator.directory.path().join("records");
+        let (old_file, old) = (fs::read(&records_path).unwrap(), (*cluster.schedule).clone());
+        old.load_records_file(&old_file).unwrap();
+        let (client, offer) = (cluster.create_client(), old.get_records(2, 1).encode());
+        cluster.kill(1..6);
+        exchange(client.endpoint(), 0, kind::OFFER_SCHEDULE, &[&offer]).await.unwrap();
+        cluster
+            .network
+            .set_cuts((1..6).chain([AUTHORITY_HOST]).flat_map(|host| [(0, host), (host, 0)]));
         cluster.restart(1..6).await;
-        assert_eq!(cluster.get_host(1).get_status().unwrap().sync.schedule_end_epoch, 2);
 
-        fs::remove_file(records_path).unwrap();
+        fs::remove_file(&records_path).unwrap();
         operator.revoke_second_core();
         run_authority(cluster, &operator).await.unwrap();
-        assert_eq!(cluster.schedule.get_records(2, 1), client.schedule().get_records(2, 1));
-        run_authority_each_epoch(cluster, &operator, 1).await;
-        assert_eq!(cluster.schedule.get_last_record().roster.authorizers[1], []);
+        assert_eq!(cluster.schedule.get_epoch(2).unwrap().roster().authorizers[1], []);
+        cluster.isolate(&[]);
+
+        // The restored file has the record that is not final.
+        fs::write(&records_path, old_file).unwrap();
+        run_authority_each_epoch(cluster, &operator, 2).await;
+        assert_eq!(fs::read(&records_path).unwrap(), cluster.schedule.encode_records_file());
+        for host in cluster.list_hosts() {
+            assert_eq!(
+                get_schedule(cluster, host).get_records(0, 9),
+                cluster.schedule.get_records(0, 9)
+            );
+        }
     });
 }
 
@@ -440,7 +441,7 @@ fn validator_that_missed_a_rotation_refuses_the_retired_keys_record() {
 
         let client = cluster.create_client();
         let reply = exchange(client.endpoint(), 0, kind::OFFER_SCHEDULE, &[&offer]).await;
-        assert_eq!(reply, Err(Reason::NotSynced.into()));
+        assert_eq!(reply, Ok(vec![codec::encode(&2_u32)]));
         cluster.restart(1..6).await;
         cluster.wait_slots(3).await;
         let schedule = cluster.get_host(0).node.as_ref().unwrap().schedule();
@@ -773,12 +774,12 @@ fn prefix_revokes_nothing_after_its_writer_has_died() {
 }
 
 #[test]
-fn prefix_does_not_revoke_the_rollup_of_an_interrupted_proposal() {
+fn prefix_does_not_revoke_the_rollup_of_an_unsent_record() {
     run_with_operator(async |cluster, mut operator| {
         let mut proposed = operator.state.clone();
         let builder = development::get_seed(500).derive_signing_key().public();
         proposed.rollups.push(Rollup { builder, cores: vec![0], quota: None });
-        offer_proposal(cluster, &operator, &proposed).await;
+        save_pending_record(cluster, &operator, &proposed);
         operator.planner.horizon_epochs = NonZeroU32::new(16).unwrap();
         let result = run_authority(cluster, &operator).await;
         assert_eq!(cluster.schedule.get_last_record().roster.iterate_authorizers(0).count(), 2);
@@ -786,28 +787,24 @@ fn prefix_does_not_revoke_the_rollup_of_an_interrupted_proposal() {
     });
 }
 
-/// Leaves the next record for `state` with validator 0, as an authority does that is interrupted.
-async fn offer_proposal(
-    cluster: &mut Cluster,
-    operator: &Operator,
-    state: &DesiredState,
-) -> Target {
-    let target = state.to_target(cluster.parameters()).unwrap();
-    let record = operator.planner.plan_record(&cluster.schedule, 0, &target).unwrap().unwrap();
-    let key = operator.planner.seed.derive_signing_key();
-    let proposal = Proposal::sign(&cluster.schedule.network().id(), &key, 1, record).encode();
-    let client = cluster.create_client();
-    exchange(client.endpoint(), 0, kind::OFFER_PROPOSAL, &[&proposal]).await.unwrap();
+/// Saves the next record for `state`, as an authority does that is interrupted before its offer.
+fn save_pending_record(cluster: &Cluster, operator: &Operator, state: &DesiredState) -> Target {
+    let (target, schedule) =
+        (state.to_target(cluster.parameters()).unwrap(), (*cluster.schedule).clone());
+    let record = operator.planner.plan_record(&schedule, 0, &target).unwrap().unwrap();
+    let signed = record.sign(&schedule.network().id(), &operator.planner.seed.derive_signing_key());
+    schedule.extend(RecordList(vec![signed])).unwrap();
+    fs::write(operator.directory.path().join("records"), schedule.encode_records_file()).unwrap();
     target
 }
 
 #[test]
-fn schedule_continues_after_an_interrupted_proposal_has_invalidated_the_desired_state() {
+fn schedule_continues_after_an_unsent_record_has_invalidated_the_desired_state() {
     run_with_operator(async |cluster, mut operator| {
         let mut proposed = operator.state.clone();
         start_successor(cluster, &mut proposed, 4).await;
         operator.state.validators[5] = proposed.validators[4].clone();
-        let target = offer_proposal(cluster, &operator, &proposed).await;
+        let target = save_pending_record(cluster, &operator, &proposed);
 
         let (client, records_path, state_path) = operator.prepare_process(cluster).await;
         let mut authority =
@@ -872,12 +869,12 @@ fn failed_query_for_the_scheduled_ip_version_moves_no_validator() {
 }
 
 #[test]
-fn key_of_an_interrupted_proposal_keeps_its_index_while_several_records_are_due() {
+fn key_of_an_unsent_record_keeps_its_index_while_several_records_are_due() {
     run_with_validators(9, async |cluster, mut operator| {
         let mut proposed = operator.state.clone();
         start_successor(cluster, &mut proposed, 1).await;
         operator.state.validators[2] = proposed.validators[1].clone();
-        let target = offer_proposal(cluster, &operator, &proposed).await;
+        let target = save_pending_record(cluster, &operator, &proposed);
 
         operator.planner.horizon_epochs = NonZeroU32::new(16).unwrap();
         let result = run_authority(cluster, &operator).await;
@@ -918,7 +915,7 @@ fn authority_that_starts_in_an_outage_keeps_the_last_records_ip_version() {
 }
 
 #[test]
-fn authority_exits_once_two_thirds_contradict_a_fetched_record() {
+fn authority_takes_no_record_that_only_one_validator_has() {
     run_with_operator(async |cluster, operator| {
         cluster.kill([0]);
         run_authority(cluster, &operator).await.unwrap();
@@ -929,21 +926,17 @@ fn authority_exits_once_two_thirds_contradict_a_fetched_record() {
         fs::remove_file(&records_path).unwrap();
         let mut authority =
             Authority::open(client.clone(), operator.planner.clone(), records_path).unwrap();
+        let status = authority.watch_status();
         let restart_majority = async {
             sleep(Duration::from_secs(60)).await;
             cluster.kill([0]);
             cluster.restart(1..6).await;
             sleep(Duration::from_secs(120)).await;
+            assert_eq!(client.schedule().get_records(2, 1), cluster.schedule.get_records(2, 1));
+            assert_eq!(status.borrow().publication_error, None);
+            assert!(status.borrow().published_end_epoch > Some(3));
         };
-        let error = tokio::select! {
-            biased;
-            result = authority.run(&state_path) => result.unwrap_err(),
-            () = restart_majority => panic!("the authority keeps the contradicted record"),
-        };
-        assert!(error.to_string().contains("different record for epoch 2"), "{error}");
-        drop(authority);
-        client.close().await;
-        run_authority(cluster, &operator).await.unwrap();
+        run_beside(&mut authority, &state_path, restart_majority).await;
     });
 }
 

@@ -85,12 +85,9 @@ impl Target {
             kind::GET_CORE_QUEUE => core.encode(),
             kind::GET_GUARANTOR_LOAD => vec![0; 32],
             kind::GET_LOTTERY_STATUS => None::<u32>.encode(),
-            kind::GET_SCHEDULE | kind::GET_PROPOSAL => 0_u32.encode(),
+            kind::GET_SCHEDULE => 0_u32.encode(),
             kind::GET_SCHEDULE_RANGE => (0_u32, 0_u32, u32::MAX).encode(),
             kind::OFFER_SCHEDULE => cluster.schedule.get_records(0, 1).encode(),
-            kind::OFFER_PROPOSAL => {
-                (0_u64, cluster.schedule.get_last_record(), [0_u8; 64]).encode()
-            }
             _ => panic!(
                 "CE {stream_kind} is open to any key, so build_request needs a request for it"
             ),
@@ -185,7 +182,6 @@ fn valid_requests_of_every_kind_are_cancelled_and_unread_within_the_reply_limit(
         let result = exchange_unframed(&target.reader, 0, stream_kind, request.clone()).await;
         let expected = match stream_kind {
             kind::GET_LOTTERY_STATUS => Some(Reason::NoLottery),
-            kind::OFFER_PROPOSAL => Some(Reason::Unauthorized),
             kind::FINISH_HANDOVER => Some(Reason::Forbidden),
             _ => None,
         };

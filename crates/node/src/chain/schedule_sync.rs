@@ -1,0 +1,188 @@
+//! Fetches the final records that this validator has not seen in blocks.
+//!
+//! A validator can hold a record that is not final only from before the first block, or from a records
+//! file. It replaces such a record once a verified head contradicts it.
+
+use std::{sync::Arc, time::Duration};
+
+use coreguard_ledger::Header;
+use coreguard_protocol::{ChainView, EpochIndex, MAX_CLOCK_SKEW, PeerDetails, Schedule};
+use coreguard_recovery::ScheduleFetcher;
+use coreguard_runtime::{Backoff, Pool, run_blocking, run_durable_write};
+use futures::future::join_all;
+use rand::{Rng, seq::IndexedRandom};
+use tokio::time::{sleep, timeout};
+
+use super::{FloorKeeper, ScheduleFollower};
+use crate::timing::CLOCK_CHECK_INTERVAL;
+
+/// Paces the search for a head while the clock or the head is unconfirmed.
+const HEAD_BACKOFF: Backoff = Backoff::new(CLOCK_CHECK_INTERVAL, Duration::from_secs(4));
+
+impl ScheduleFollower {
+    /// Notes that `peer` claims records up to `end_epoch`.
+    pub(super) fn note_claim(&self, peer: &PeerDetails, end_epoch: EpochIndex) {
+        if end_epoch > self.peers.chain.schedule.end_epoch() {
+            self.claim.send_replace(Some((peer.clone(), end_epoch)));
+        }
+    }
+
+    /// A validator with a head knows a recent roster. Unknown validators must not overrule that.
+    fn get_fetcher(&self) -> ScheduleFetcher {
+        let mut fetcher = self.fetcher.clone();
+        fetcher.needs_known_signers = self.peers.chain.get_ledger_head().is_some();
+        fetcher
+    }
+
+    /// Fetches the records that peers claim, and those that the head has from a snapshot.
+    pub(super) async fn follow_claims(self: Arc<Self>) {
+        let (chain, mut claims) = (&self.peers.chain, self.claim.subscribe());
+        loop {
+            let is_claimed = timeout(CLOCK_CHECK_INTERVAL, claims.changed()).await.is_ok();
+            let claim = claims.borrow_and_update().clone().filter(|_| is_claimed);
+            if let Some((peer, end_epoch)) = claim {
+                self.recovery.fetch_named_records(&self.get_fetcher(), &peer, 0..end_epoch).await;
+            }
+            if let Some(head) = chain.get_ledger_head()
+                && head.schedule_end_epoch > chain.schedule.end_epoch()
+                && !self.add_final_offers(head).await
+            {
+                self.search_records(&self.get_fetcher()).await;
+            }
+        }
+    }
+
+    /// Adds the offered records if `head` commits to them, and returns whether it has. A snapshot lacks
+    /// their signatures, so only the authority has those if all validators have lost them.
+    async fn add_final_offers(&self, head: Header) -> bool {
+        let chain = self.peers.chain.clone();
+        run_blocking(Pool::Short, move || {
+            let mut offers = chain.list_next_records(chain.schedule.end_epoch(), usize::MAX);
+            offers.0.retain(|signed| signed.record.first_epoch < head.schedule_end_epoch);
+            let extended = Schedule::clone(&chain.schedule);
+            extended.extend(offers.clone()).is_ok()
+                && has_records_of(&extended, &head)
+                && chain.schedule.extend(offers).is_ok()
+        })
+        .await
+    }
+
+    async fn search_records(&self, fetcher: &ScheduleFetcher) {
+        let search =
+            || self.recovery.search_records(fetcher, &self.bootstrap_peers, 0..EpochIndex::MAX);
+        while search().await == Some(true) {}
+    }
+
+    /// Asks the bootstrap peers for records while the schedule or the clock needs them. A slow clock
+    /// selects validators that may all have been replaced.
+    pub(super) async fn follow_bootstrap_peers(self: Arc<Self>) {
+        let chain = &self.peers.chain;
+        loop {
+            if chain.get_epoch_at(chain.get_current_slot()).is_none()
+                || !chain.agreement.is_confirmed()
+            {
+                self.search_records(&self.get_fetcher()).await;
+            }
+            sleep(chain.parameters().slot_duration()).await;
+        }
+    }
+
+    /// Compares the time and the records with the ledger. Returns, which stops the node, once it has
+    /// replaced the stored records: every task assumes that records never change.
+    pub(super) async fn follow_heads(self: Arc<Self>, floor_keeper: Arc<FloorKeeper>) {
+        let (chain, mut retry_index) = (&self.peers.chain, 0);
+        let mut rng = chain.create_rng("heads");
+        let is_contradicted = |head: &Header| {
+            chain.schedule.contradicts_chain(head.schedule_end_epoch, &head.schedule_hash)
+        };
+        let mut checked_hash = None;
+        loop {
+            sleep(HEAD_BACKOFF.get_delay(retry_index, chain.own_key)).await;
+            let mut heads = Vec::from_iter(chain.get_ledger_head());
+            if chain.agreement.is_confirmed() && chain.ledger.holdings.lock().is_head_confirmed() {
+                retry_index = 0;
+            } else {
+                retry_index += 1;
+                let peers = self.select_peers(&mut rng);
+                let polls = peers.iter().map(|peer| self.poll_head(peer, &floor_keeper));
+                heads.extend(join_all(polls).await.into_iter().flatten());
+            }
+            heads.retain(|head| Some(head.schedule_hash) != checked_hash);
+            if heads.iter().any(is_contradicted) {
+                if self.replace_records().await {
+                    return;
+                }
+            } else if let Some(head) =
+                heads.iter().find(|head| has_records_of(&chain.schedule, head))
+            {
+                checked_hash = Some(head.schedule_hash);
+            }
+        }
+    }
+
+    /// Returns a connected validator, a bootstrap peer, and a validator of the last record.
+    fn select_peers(&self, rng: &mut impl Rng) -> Vec<PeerDetails> {
+        let roster = self.peers.chain.schedule.get_last_record().roster;
+        let mut peers = Vec::from_iter(self.peers.sample(rng).next());
+        peers.extend(self.bootstrap_peers.choose(rng).cloned());
+        peers.extend(roster.validators.choose(rng).map(|validator| validator.to_peer()));
+        peers.retain(|peer| peer.id != self.peers.endpoint.local_id());
+        peers
+    }
+
+    /// Returns the unverified head of `peer`. If that proves a later time, it raises the floor.
+    async fn poll_head(&self, peer: &PeerDetails, floor_keeper: &FloorKeeper) -> Option<Header> {
+        let (chain, claimed) = (&self.peers.chain, self.fetcher.fetch_claimed_header(peer).await?);
+        self.note_claim(peer, claimed.schedule_end_epoch);
+        if has_records_of(&chain.schedule, &claimed)
+            && claimed.get_proven_time(chain.parameters()) > chain.now() + MAX_CLOCK_SKEW
+            && let Some(head) = self.fetcher.fetch_verified_head(peer).await
+            && has_records_of(&chain.schedule, &head.header)
+        {
+            floor_keeper.raise_floor(&head.header);
+        }
+        Some(claimed)
+    }
+
+    /// Stores the final records if they differ from those in use, and returns whether it has.
+    async fn replace_records(&self) -> bool {
+        let (chain, log) = (&self.peers.chain, self.log.clone());
+        let (old, head) = (chain.schedule.clone(), chain.get_ledger_head());
+        // In an outage, one liar could otherwise replace the records from before the first block.
+        if head.is_none() && !self.peers.is_connected_to_two_thirds() {
+            return false;
+        }
+        let mut fetcher = self.get_fetcher();
+        fetcher.schedule = run_blocking(Pool::Long, {
+            let old = old.clone();
+            move || {
+                // The records that the head confirms are kept, and name the validators to ask.
+                let confirmed = head.filter(|head| has_records_of(&old, head));
+                Arc::new(old.copy_until(confirmed.map_or(0, |head| head.schedule_end_epoch)))
+            }
+        })
+        .await;
+        let connected = Vec::from_iter(self.peers.sample(&mut chain.create_rng("records")).take(3));
+        let peers = [&self.bootstrap_peers[..], &connected].concat();
+        while self.recovery.search_records(&fetcher, &peers, 0..EpochIndex::MAX).await == Some(true)
+        {
+        }
+        let new = fetcher.schedule;
+        let Some(first_epoch) = old.find_difference(&new) else { return false };
+        if head.is_some_and(|head| !has_records_of(&new, &head)) {
+            return false;
+        }
+        let result = run_durable_write(move || log.replace_records(&new)).await;
+        tracing::error!(
+            first_epoch,
+            is_replaced = result.is_ok(),
+            "the ledger has a different schedule record, which this validator stores and uses from \
+             its next start"
+        );
+        result.is_ok()
+    }
+}
+
+fn has_records_of(schedule: &Schedule, head: &Header) -> bool {
+    schedule.compute_chain_hash(head.schedule_end_epoch) == Some(head.schedule_hash)
+}
