@@ -91,6 +91,18 @@ pub enum Error {
          have started, or the validators may be syncing"
     )]
     LedgerUnavailable,
+    #[error(
+        "the events of core {core} at height {height} do not extend those of the cursor, so the \
+         ledger has forked; the packages that the follower has returned may not be final"
+    )]
+    LedgerFork { core: CoreIndex, height: u64 },
+    #[error("the cursor is damaged, or is not that of a follower of the final order")]
+    InvalidLedgerCursor,
+    #[error(
+        "retention starts at slot {oldest_retained}, so packages after the cursor may have expired \
+         unseen; to accept that, replace the cursor with {next_cursor}"
+    )]
+    ExpiredLedgerCursor { oldest_retained: Slot, next_cursor: Box<crate::LedgerCursor> },
     #[error("the cursor is damaged, or is not a follower's cursor")]
     InvalidCursor,
     #[error("the cursor belongs to another network")]

@@ -71,6 +71,9 @@ pub trait Coreguard {
     #[subscription(name = "subscribePackages", item = FollowedPackage, with_extensions)]
     async fn subscribe_packages(&self, start: FollowParam) -> SubscriptionResult;
 
+    #[subscription(name = "subscribeFinalPackages", item = FinalPackageView, with_extensions)]
+    async fn subscribe_final_packages(&self, start: FollowParam) -> SubscriptionResult;
+
     #[subscription(name = "subscribeTickets", item = TicketEventView)]
     async fn subscribe_tickets(&self) -> SubscriptionResult;
 }
@@ -169,6 +172,15 @@ impl CoreguardServer for Arc<Backend> {
         start: FollowParam,
     ) -> SubscriptionResult {
         self.send_packages(Call::from_extensions(extensions), pending, start).await
+    }
+
+    async fn subscribe_final_packages(
+        &self,
+        pending: PendingSubscriptionSink,
+        extensions: &Extensions,
+        start: FollowParam,
+    ) -> SubscriptionResult {
+        self.send_final_packages(Call::from_extensions(extensions), pending, start).await
     }
 
     async fn subscribe_tickets(&self, pending: PendingSubscriptionSink) -> SubscriptionResult {

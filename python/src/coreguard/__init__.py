@@ -1,6 +1,6 @@
 """The coreguard client: submit data, verify receipts, follow cores and fetch proven segments."""
 
-from ._native import MAX_FILE_SIZE, SEGMENT_SIZE, Cursor, Journal, Network, verify_receipt
+from ._native import MAX_FILE_SIZE, SEGMENT_SIZE, Cursor, Journal, LedgerCursor, Network, verify_receipt
 from .builder import build_package, load_key
 from .client import Client
 from .errors import (
@@ -11,6 +11,7 @@ from .errors import (
     ExpiredError,
     IncompleteListingError,
     InvalidDataError,
+    LedgerForkError,
     OutcomeUnknownError,
     Reason,
     RefusedError,
@@ -19,7 +20,7 @@ from .errors import (
     UnavailableError,
     UnconfirmedReceiptError,
 )
-from .follower import Follower
+from .follower import FinalPackage, Follower, LedgerFollower
 from .values import (
     Bundle,
     Certificate,
@@ -49,12 +50,16 @@ __all__ = [
     "Description",
     "ExpiredCursorError",
     "ExpiredError",
+    "FinalPackage",
     "Follower",
     "Guarantee",
     "Import",
     "IncompleteListingError",
     "InvalidDataError",
     "Journal",
+    "LedgerCursor",
+    "LedgerFollower",
+    "LedgerForkError",
     "ListedPackage",
     "Network",
     "OutcomeUnknownError",

@@ -25,7 +25,7 @@ pub struct PackageFilter {
 }
 
 impl PackageFilter {
-    pub(super) fn is_match(&self, guarantee: &VerifiedGuarantee) -> bool {
+    pub(crate) fn is_match(&self, guarantee: &VerifiedGuarantee) -> bool {
         self.builder.is_none_or(|builder| has_builder(guarantee, builder))
     }
 }

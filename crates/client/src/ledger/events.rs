@@ -13,7 +13,7 @@ use super::request::CATCH_UP_WAIT;
 use crate::{Client, Error};
 
 /// Nothing proves that an entry is still undecided, so this many validators are asked for its decision.
-const DECISION_SAMPLE_SIZE: usize = 3;
+pub(super) const DECISION_SAMPLE_SIZE: usize = 3;
 
 /// The events of one core's entries in a range of anchor slots.
 #[derive(Clone, Debug)]

@@ -86,8 +86,13 @@ impl LedgerCache {
     }
 }
 
+/// Returns the wait of the long poll after one that has had no result.
+pub(super) fn increase_wait(wait: Duration) -> Duration {
+    MAX_WAIT.min(2 * wait).max(wait)
+}
+
 /// Returns the first position after `position`.
-pub(super) fn get_next_position(position: Position) -> Position {
+fn get_next_position(position: Position) -> Position {
     Position { height: position.height.saturating_add(1), ..position }
 }
 
@@ -127,7 +132,7 @@ impl Client {
     }
 
     /// Asks validators until one has a recent head, or `STALE_SAMPLE_SIZE` have answered.
-    async fn sample_ledger_heads(&self) -> Result<Header, Error> {
+    pub(super) async fn sample_ledger_heads(&self) -> Result<Header, Error> {
         let (present, min_position) =
             (&self.fetch_present_epoch().await?, self.ledger.get_position());
         let request = |peer: PeerDetails| async move {
@@ -150,7 +155,7 @@ impl Client {
                 return head;
             }
             if self.poll_ledger(after, wait, &ReadQuery::Head).await.is_none() {
-                wait = MAX_WAIT.min(2 * wait).max(wait);
+                wait = increase_wait(wait);
             }
         }
     }
@@ -206,7 +211,7 @@ impl Client {
         2 * epoch.roster().get_block_interval() + HEAD_AGE_MARGIN
     }
 
-    fn is_head_recent(&self, head: &Header) -> bool {
+    pub(super) fn is_head_recent(&self, head: &Header) -> bool {
         self.clock().now() <= Duration::from_millis(head.time_ms) + self.get_max_head_age()
     }
 
@@ -228,22 +233,34 @@ impl Client {
         &self,
         present: &Epoch,
         peer: &PeerDetails,
-        mut bounds: (Position, Duration),
+        bounds: (Position, Duration),
         query: &ReadQuery,
     ) -> Result<(Header, ReadAnswer), Failure> {
+        let reply = self.request_trusted_reply(present, peer, bounds, query).await?;
+        Ok((reply.head.header, reply.answer))
+    }
+
+    /// As [`Self::request_trusted`]. The signatures of a header that was trusted before are unverified.
+    pub(super) async fn request_trusted_reply(
+        &self,
+        present: &Epoch,
+        peer: &PeerDetails,
+        mut bounds: (Position, Duration),
+        query: &ReadQuery,
+    ) -> Result<ReadReply, Failure> {
         let mut deadline = None;
         loop {
-            let ReadReply { head, answer } = self.request_reply(peer, bounds, query).await?;
-            let header = head.header;
+            let reply = self.request_reply(peer, bounds, query).await?;
+            let header = reply.head.header;
             if self.ledger.state.lock().recent_heads.contains(&header) {
-                return Ok((header, answer));
+                return Ok(reply);
             }
             let voters = Box::pin(self.fetch_epoch(header.voter_epoch)).await;
             let voters = voters.map_err(|_| Failure::Refused)?;
-            if self.has_present_signers(present, &voters, &head) {
-                self.verify_signatures(peer, &voters, head).await?;
+            if self.has_present_signers(present, &voters, &reply.head) {
+                self.verify_signatures(peer, &voters, reply.head.clone()).await?;
                 self.ledger.record_head(header);
-                return Ok((header, answer));
+                return Ok(reply);
             }
             // The present roster signs from the second block of its epoch on.
             let deadline = *deadline.get_or_insert(Instant::now() + self.get_max_head_age());
@@ -256,7 +273,7 @@ impl Client {
             }
             self.confirm_heads(present).await;
             let is_confirmed = self.get_ledger_head() == Some(header);
-            return is_confirmed.then_some((header, answer)).ok_or(Failure::Refused);
+            return is_confirmed.then_some(reply).ok_or(Failure::Refused);
         }
     }
 

@@ -1,6 +1,6 @@
 //! A header with its precommits, which a client verifies without any state.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use coreguard_protocol::{
     NetworkId, Roster,
@@ -11,6 +11,11 @@ use crate::{
     Ballot, BlockError, Certificate, Header, KeyAnnouncement, Round, Signatures, Subject, Voters,
     voters::KeyTable,
 };
+
+/// A head that is older than this many block intervals and the margin shows a halt. The margin covers
+/// the timeouts of several failed rounds.
+const HALT_INTERVAL_COUNT: u32 = 5;
+const HALT_MARGIN: Duration = Duration::from_secs(15);
 
 /// A header, and the signatures that make it final. A decoded one is unverified.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -82,5 +87,17 @@ impl VoterKeys {
     /// Iterates over the announcements of the keys.
     pub fn iterate_announcements(&self) -> impl Iterator<Item = &KeyAnnouncement> {
         self.table.values().map(|key| &key.announcement)
+    }
+}
+
+impl Header {
+    /// Returns how long before `now` the block was proposed.
+    pub fn get_age(&self, now: Duration) -> Duration {
+        now.saturating_sub(Duration::from_millis(self.time_ms))
+    }
+
+    /// Returns whether a ledger with this head counts as halted at `now`.
+    pub fn is_halted(&self, now: Duration, block_interval: Duration) -> bool {
+        self.get_age(now) > block_interval * HALT_INTERVAL_COUNT + HALT_MARGIN
     }
 }

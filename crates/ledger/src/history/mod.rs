@@ -3,6 +3,7 @@
 //! No inner node is stored on its own. An [`EventRange`] carries the peaks of the tree before it, from
 //! which follows every complete subtree whose last leaf is in the range.
 
+mod finality;
 mod head;
 mod proof;
 mod query;
@@ -18,6 +19,7 @@ use coreguard_protocol::{
 };
 
 pub use self::{
+    finality::{Certification, FinalityProof, ProofError, VerifiedFinality},
     head::{CertifiedHeader, VoterKeys},
     proof::{EventProof, InvalidProof, RangeProof, SummaryProof},
     query::{CoreHistory, EventSource, Outcome, SlotEvents, Span},

@@ -66,7 +66,7 @@ impl Schedule {
     }
 
     /// Returns a copy that also has a receipt's records, which may have gaps between them.
-    pub(crate) fn merge_excerpt(&self, excerpt: &RecordList) -> Result<Self, ScheduleError> {
+    pub fn merge_excerpt(&self, excerpt: &RecordList) -> Result<Self, ScheduleError> {
         let (merged, mut end_epoch) = (self.clone(), 0);
         for signed in &excerpt.0 {
             let first_epoch = signed.record.first_epoch;
@@ -168,7 +168,7 @@ impl Schedule {
     }
 
     /// Returns the records that cover `epochs`, and the changes of authority that lead to them.
-    pub(crate) fn get_excerpt(&self, epochs: &[EpochIndex]) -> RecordList {
+    pub fn get_excerpt(&self, epochs: &[EpochIndex]) -> RecordList {
         let is_needed = |header: &&Header| {
             epochs.iter().any(|epoch| {
                 header.epochs().contains(epoch)

@@ -18,6 +18,7 @@ mod false_lookups;
 mod false_mappings;
 mod faulty_third;
 mod final_answers;
+mod final_order;
 mod follow;
 mod follow_decisions;
 mod guaranteed_parents;
