@@ -57,7 +57,7 @@ async def test_cursor_passes_between_followers_and_the_cli(devnet, client, tmp_p
 
 
 async def test_final_order_is_that_of_the_cli_and_its_cursor_resumes(devnet, client):
-    from_slot = client.get_current_slot()
+    from_slot = devnet.network.get_current_slot()
     expected = await submit_blocks(devnet, client, [0, 1, 0], "final")
     cursor, packages = LedgerCursor.create(devnet.network, [0, 1], from_slot=from_slot), []
     async with asyncio.timeout(60):

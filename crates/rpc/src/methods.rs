@@ -20,7 +20,7 @@ use tokio::{sync::broadcast, time::timeout};
 use crate::{
     backend::Backend,
     error::Error,
-    follow::FollowParam,
+    follow::{FinalPackageView, FollowParam},
     limits::Call,
     monitor::{Dashboard, Peer, Position},
     submissions::{PackageState, Upload},

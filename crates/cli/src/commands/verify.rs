@@ -122,8 +122,7 @@ impl<'a> Verifier<'a> {
             client.fetch_epoch(epoch).await.with_context(|| {
                 format!("cannot confirm the voters of {path}; without a connection, pass --records or --offline")
             })?;
-            let schedule = client.confirm_records(epoch..epoch.saturating_add(1)).await;
-            verified = proof.verify(&schedule).with_context(describe_error)?;
+            verified = proof.verify(client.schedule()).with_context(describe_error)?;
             ensure!(verified.are_voters_confirmed, "{path} is not confirmed by any validator");
         }
         Ok(describe_proof(&proof, &verified)

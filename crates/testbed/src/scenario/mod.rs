@@ -181,6 +181,7 @@ pub struct Expectation {
     pub stall_max: Option<f64>,
     pub available_min: Option<f64>,
     pub available_max: Option<f64>,
+    pub final_p99_ms: Option<f64>,
     pub holders_slot: Option<f64>,
     pub holders_min: Option<ValIndex>,
     pub ticket_peak_max: Option<f64>,

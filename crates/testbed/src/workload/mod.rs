@@ -6,6 +6,7 @@
 
 mod builder;
 mod content;
+mod finality;
 mod imports;
 mod plan;
 mod program;
@@ -34,6 +35,7 @@ use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
 use self::{
     builder::Builder,
+    finality::FinalityLog,
     imports::{Catalog, UnreadShare},
     plan::{PlannedRead, plan_packages, plan_reads},
     reader::{AvailablePackage, Reader},
@@ -155,6 +157,11 @@ impl Workload {
             let follower = Follower::new(context.clone(), create_reader_client()?, exporters);
             context.spawn_background(follower.run());
         }
+        let mut finality_log = None;
+        if context.scenario.expect.iter().any(|expectation| expectation.final_p99_ms.is_some()) {
+            let log = finality_log.insert(Arc::new(FinalityLog::default()));
+            context.spawn_background(log.clone().follow_ledger(create_reader_client()?));
+        }
         // The host of a package's builder reads it, because only that host can derive its bytes.
         let reads: Vec<_> =
             reads.into_iter().filter(|read| layout.is_local_rollup(read.rollup)).collect();
@@ -169,11 +176,17 @@ impl Workload {
 
         context.sleep_until(context.scenario.slots).await;
         let (traces, reads) = tokio::join!(submissions.join_all(), pending_reads.join_all());
+        let get_records = || Vec::from_iter(traces.iter().map(|trace| trace.get_record()));
+        if let Some(log) = &finality_log {
+            log.wait_for_packages(&context, &get_records()).await;
+        }
         context.ended.cancel();
         context.background_tasks.close();
         context.background_tasks.wait().await;
+        let mut packages = get_records();
+        finality_log.inspect(|log| log.set_followed_times(&context, &mut packages));
         Ok(ClientHistory {
-            packages: traces.iter().map(|trace| trace.get_record()).collect(),
+            packages,
             reads: reads.into_iter().flatten().collect(),
             counters: context.counters.lock().clone(),
         })
