@@ -9,6 +9,8 @@
 //! 2. **Seal.** A statement seals no slot that is unsettled, or that has a held, unregistered entry.
 //! 3. **Deny.** A statement denies an entry only if its slot is settled and the shard is absent.
 //! 4. **Inherit.** A successor neither seals nor denies what its predecessor may have assured.
+//! 5. **Loss.** Nor does a validator deny what it may have lost. It seals such a slot only once no
+//!    validator at all holds an unregistered report of it.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -17,11 +19,14 @@ use std::{
 };
 
 use coreguard_protocol::{CoreIndex, Slot};
+use itertools::Itertools;
 
-use crate::{Claim, Entry, Height, State, Statement, Status};
+use crate::{Claim, Entry, Height, Inherited, State, Statement, Status};
 
 /// Three minutes of the second target's load, for a halted ledger. Further entries stay on disk.
 const MAX_ENTRY_COUNT: usize = 1 << 17;
+/// The most entries that a successor accepts. Its predecessor answers once it has no more.
+pub const MAX_INHERITED_COUNT: usize = 1 << 17;
 /// A scan pauses at this many entries, which fill eight blocks.
 const MAX_SCANNED_ENTRY_COUNT: usize = 1 << 15;
 
@@ -45,12 +50,20 @@ pub struct Holdings {
     entries: BTreeMap<Entry, Duration>,
     /// `entries` has every held, unregistered entry that is anchored before this slot.
     known_end: Slot,
+    /// Whether the first scan has begun to report, so that any loss is known.
+    is_scanned: bool,
     /// The first slot of which `entries` has refused one since the last scan began.
     overflow_start: Slot,
     /// The first slot of this key's term.
     term_start: Slot,
     /// What earlier keys of this index may have assured, or `None` until that is known.
     inherited: Option<BTreeSet<Entry>>,
+    /// Entries that this key may have assured, and whose shards it cannot count as held.
+    doubtful: BTreeSet<Entry>,
+    /// The store may have lost unknown reports that are anchored before this slot.
+    lost_end: Slot,
+    /// No validator holds an unregistered report that is anchored before this slot.
+    registered_end: Slot,
     /// The head's height when a quorum had no later one, or `None` before that.
     start_height: Option<Height>,
     /// The height on which the last statement was made, and each core's first unsealed slot in it.
@@ -64,14 +77,25 @@ pub struct StatementDraft {
     claims: Vec<(Entry, Result<Claim, Claim>)>,
 }
 
+/// What a successor inherits, as far as that is known without the disk.
+pub struct InheritedDraft {
+    entries: Inherited,
+    /// Pending entries, which it inherits unless the store certainly lacks their shards.
+    candidates: Vec<Entry>,
+}
+
 impl Default for Holdings {
     fn default() -> Self {
         Self {
             entries: BTreeMap::new(),
             known_end: 0,
+            is_scanned: false,
             overflow_start: Slot::MAX,
             term_start: Slot::MAX,
             inherited: None,
+            doubtful: BTreeSet::new(),
+            lost_end: 0,
+            registered_end: 0,
             start_height: None,
             seals: None,
         }
@@ -101,7 +125,40 @@ impl Holdings {
     /// the store's last record.
     pub fn finish_scan(&mut self, entries: impl IntoIterator<Item = Entry>, end_slot: Slot) {
         entries.into_iter().for_each(|entry| self.add_entry(entry, Duration::ZERO));
-        self.known_end = end_slot.min(self.overflow_start);
+        (self.known_end, self.is_scanned) = (end_slot.min(self.overflow_start), true);
+    }
+
+    /// Notes `entries` whose shards may have been assured, and are damaged. It must precede the
+    /// [`Self::finish_scan`] of their slots.
+    pub fn add_doubtful(&mut self, entries: impl IntoIterator<Item = Entry>) {
+        self.doubtful.extend(entries);
+    }
+
+    /// Notes that unknown reports before `lost_end` may be lost, with the same order.
+    pub fn add_loss(&mut self, lost_end: Slot) {
+        self.lost_end = self.lost_end.max(lost_end);
+    }
+
+    /// Returns the end of the slots that a loss keeps this validator from sealing on `state`, if any.
+    pub fn get_unsealable_end(&self, state: &State) -> Option<Slot> {
+        Some(self.lost_end).filter(|&end| end > state.header().closed_end.max(self.registered_end))
+    }
+
+    /// Returns whether this index has no unregistered report before `end_slot` that it knows of, and
+    /// will assure none.
+    pub fn is_registered(&self, state: &State, end_slot: Slot) -> bool {
+        let is_core_registered = |core| {
+            self.iterate_unsealing(state, core).next().is_none_or(|e| e.anchor_slot >= end_slot)
+        };
+        self.is_head_confirmed()
+            && end_slot <= state.get_settled_end().min(self.known_end)
+            && !self.needs_inherited(state)
+            && (0..state.parameters().core_count()).all(is_core_registered)
+    }
+
+    /// Notes that [`Self::is_registered`] holds for `end_slot` on every other validator.
+    pub fn set_registered_end(&mut self, end_slot: Slot) {
+        self.registered_end = end_slot;
     }
 
     /// Notes that this key holds its index from `term_start` on, which is zero for the first one.
@@ -112,7 +169,8 @@ impl Holdings {
     }
 
     /// Takes the result of the predecessor's [`Self::list_assurable`] for the start of this key's term.
-    pub fn set_inherited(&mut self, entries: BTreeSet<Entry>) {
+    pub fn set_inherited(&mut self, mut entries: Inherited) {
+        entries.retain(|entry| entry.anchor_slot < self.term_start);
         self.inherited = Some(entries);
     }
 
@@ -139,8 +197,8 @@ impl Holdings {
     /// Forgets the entries that `state` has decided.
     pub fn prune(&mut self, state: &State) {
         self.entries.retain(|entry, _| is_undecided(state, entry));
-        if let Some(inherited) = &mut self.inherited {
-            inherited.retain(|entry| is_undecided(state, entry));
+        for entries in self.inherited.iter_mut().chain([&mut self.doubtful]) {
+            entries.retain(|entry| is_undecided(state, entry));
         }
     }
 
@@ -173,13 +231,15 @@ impl Holdings {
         }
     }
 
-    /// Rules 2 to 4. A voter makes one statement on each head.
+    /// Rules 2 to 5. A voter makes one statement on each head.
     pub fn draft_statement(&mut self, state: &State) -> StatementDraft {
         let (settled_end, cores) = (state.get_settled_end(), 0..state.parameters().core_count());
+        let uninherited_end = if self.inherited.is_none() { self.term_start } else { 0 };
+        let unknown_end = uninherited_end.max(self.get_unsealable_end(state).unwrap_or(0));
         let get_sealed_end = |core| {
-            let is_inheritance_open = state.get_core_summary(core).closed_end < self.term_start;
+            let is_unknown_open = state.get_core_summary(core).closed_end < unknown_end;
             match self.iterate_unsealing(state, core).next() {
-                _ if self.inherited.is_none() && is_inheritance_open => 0,
+                _ if is_unknown_open => 0,
                 first => first.map_or(settled_end, |entry| entry.anchor_slot).min(self.known_end),
             }
         };
@@ -193,13 +253,15 @@ impl Holdings {
         self.seals =
             Some((state.header().height, statement.iterate_sealed_ends(settled_end).collect()));
 
-        let is_inherited = |entry: &Entry| match &self.inherited {
-            Some(inherited) => inherited.contains(entry),
-            None => entry.anchor_slot < self.term_start,
+        let is_deniable = |entry: &Entry| {
+            (uninherited_end.max(self.lost_end)..settled_end).contains(&entry.anchor_slot)
+                && self.is_scanned
+                && !self.doubtful.contains(entry)
+                && !self.inherited.as_ref().is_some_and(|inherited| inherited.contains(entry))
         };
         let get_claim = |entry: &Entry| match entry {
             _ if self.entries.contains_key(entry) => Ok(Claim::Held),
-            _ if entry.anchor_slot < settled_end && !is_inherited(entry) => Err(Claim::Denied),
+            _ if is_deniable(entry) => Err(Claim::Denied),
             _ if entry.anchor_slot < settled_end || entry.anchor_slot >= self.known_end => {
                 Err(Claim::Unknown)
             }
@@ -214,38 +276,38 @@ impl Holdings {
     pub fn iterate_unsealing(&self, state: &State, core: CoreIndex) -> impl Iterator<Item = Entry> {
         let open_slots = state.get_core_summary(core).closed_end..state.get_settled_end();
         let range = Entry::get_range(core, open_slots);
-        let is_unregistered = |entry: &&Entry| state.get_status(entry) == Status::Unregistered;
         let inherited = self.inherited.iter().flat_map({
             let range = range.clone();
             move |inherited| inherited.range(range.clone())
         });
-        let own = self.entries.range(range).map(|(entry, _)| entry);
-        itertools::merge(own.filter(is_unregistered), inherited.filter(is_unregistered)).copied()
+        let own = self.entries.range(range.clone()).map(|(entry, _)| entry);
+        (own.merge(inherited).merge(self.doubtful.range(range)))
+            .filter(|entry| state.get_status(entry) == Status::Unregistered)
+            .copied()
     }
 
     /// Returns what this key's successor inherits, if its term starts at `term_end`: the undecided
     /// entries that this index may have assured. Returns `None` while that can still change or is
-    /// unknown. `find_shard` is as in [`StatementDraft::complete`].
-    pub fn list_assurable(
-        &self,
-        state: &State,
-        term_end: Slot,
-        find_shard: impl Fn(&Entry) -> Option<bool>,
-    ) -> Option<BTreeSet<Entry>> {
+    /// unknown. The result may be sent only once `state` is durable.
+    pub fn list_assurable(&self, state: &State, term_end: Slot) -> Option<InheritedDraft> {
         // Until the successor's record is final, this key votes, so its statements permit assurances.
         if !is_record_final(state, term_end)
             || state.get_settled_end() < term_end
             || self.known_end < term_end
             || !self.is_head_confirmed()
             || self.needs_inherited(state)
+            || self.get_unsealable_end(state).is_some() && state.header().closed_end < term_end
         {
             return None;
         }
-        let pending = (state.iterate_entries(..))
-            .filter(|entry| entry.anchor_slot < term_end && is_undecided(state, entry))
-            .filter(|entry| find_shard(entry) != Some(false));
-        let entries = self.entries.keys().chain(self.inherited.iter().flatten()).chain(pending);
-        Some(entries.filter(|entry| entry.anchor_slot < term_end).copied().collect())
+        let is_earlier = |entry: &&Entry| entry.anchor_slot < term_end;
+        let (lost, candidates): (Vec<_>, Vec<_>) = (state.iterate_entries(..).filter(is_earlier))
+            .filter(|entry| is_undecided(state, entry))
+            .partition(|entry| entry.anchor_slot < self.lost_end);
+        let known =
+            self.entries.keys().chain(self.inherited.iter().flatten()).chain(&self.doubtful);
+        let entries = known.filter(is_earlier).copied().chain(lost).collect();
+        Some(InheritedDraft { entries, candidates })
     }
 
     /// Iterates over the held entries in `range`, with the times at which they were stored.
@@ -264,6 +326,16 @@ fn is_record_final(state: &State, slot: Slot) -> bool {
 
 fn is_undecided(state: &State, entry: &Entry) -> bool {
     matches!(state.get_status(entry), Status::Unregistered | Status::Pending)
+}
+
+impl InheritedDraft {
+    /// Returns `None` for more than [`MAX_INHERITED_COUNT`] entries. `find_shard` is as in
+    /// [`StatementDraft::complete`].
+    pub fn complete(mut self, find_shard: impl Fn(&Entry) -> Option<bool>) -> Option<Inherited> {
+        let candidates = self.candidates.into_iter();
+        self.entries.extend(candidates.filter(|entry| find_shard(entry) != Some(false)));
+        Some(self.entries).filter(|entries| entries.len() <= MAX_INHERITED_COUNT)
+    }
 }
 
 impl StatementDraft {

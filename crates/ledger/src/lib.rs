@@ -42,7 +42,7 @@ pub use history::{
     RangeStart, Read, ReadAnswer, ReadQuery, ReadReply, SlotEvents, Span, SummaryProof,
     VerifiedFinality, VoterKeys,
 };
-pub use holdings::{Holdings, Permission, StatementDraft};
+pub use holdings::{Holdings, InheritedDraft, MAX_INHERITED_COUNT, Permission, StatementDraft};
 pub use keys::{KeyAnnouncement, VoterSecret, VoterSignature};
 pub use message::{Contribution, Envelope, Message, Proposal, SignedStatement};
 pub use request::{

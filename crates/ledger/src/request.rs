@@ -32,6 +32,8 @@ pub enum Request {
     GetUpdate(Position, Hash),
     /// Names the first slot of a successor's term. The reply is [`Inherited`].
     GetInherited(Slot),
+    /// The reply is that of [`Holdings::is_registered`](crate::Holdings::is_registered) for this slot.
+    CheckRegistered(Slot),
     /// The reply has an optional [`EventRange`](crate::EventRange) for each query.
     GetEvents(Vec<EventQuery>),
     /// The only request that a client may send. The reply is a [`ReadReply`](crate::ReadReply).

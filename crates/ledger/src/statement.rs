@@ -101,7 +101,7 @@ pub struct StatementGroup {
 pub(crate) struct Tally {
     /// For each entry that the parent lists: `Held` by a quorum, `Denied` by two thirds, or neither.
     pub claims: Vec<Claim>,
-    /// For each core, the first slot that no quorum seals.
+    /// For each core, the first slot that fewer than two thirds seal.
     pub sealed_ends: Vec<Slot>,
 }
 
@@ -140,7 +140,7 @@ impl Tally {
             let mut total = 0;
             let highest = counts.into_iter().rev().find(|(_, count)| {
                 total += count;
-                total >= parameters.quorum()
+                total >= parameters.two_thirds()
             });
             highest.map_or(0, |(end, _)| end)
         };

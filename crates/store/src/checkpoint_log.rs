@@ -65,6 +65,8 @@ struct Content {
     items: Vec<Bytes>,
     /// Only after a successful sync do `tail` and `items` show what a power loss leaves.
     sync_result: Result<(), Error>,
+    /// Whether an unreadable block follows `tail`. It may become readable, so no append may follow.
+    is_end_unreadable: bool,
 }
 
 impl CheckpointLog {
@@ -76,15 +78,15 @@ impl CheckpointLog {
         let name = join_name(LEDGER, name)?;
         let names = [0, 1].map(|index| format!("{name}.{index}"));
         let mut log = Self { directory, salt, names, tail: None, writable_file: None };
-        let Content { tail, items, sync_result } = log.read_content()?;
+        let Content { tail, items, sync_result, is_end_unreadable } = log.read_content()?;
         log.tail = sync_result.ok().map(|()| tail);
         match log.tail {
             // After an error, `needs_checkpoint` makes the caller repeat this.
             Some(Tail { generation: 0, .. }) => drop(log.replace(&[])),
-            Some(tail) => {
+            Some(tail) if !is_end_unreadable => {
                 log.writable_file = Some(log.directory.open(&log.names[tail.file_index])?)
             }
-            None => {}
+            _ => {}
         }
         Ok((log, items))
     }
@@ -194,32 +196,68 @@ impl CheckpointLog {
         Ok((batch, batch_id))
     }
 
-    /// Reads the newest generation whose checkpoint is intact, up to its first damaged batch.
+    /// Reads the newest generation whose checkpoint is intact, up to its first damaged or unreadable
+    /// batch. It erases a checkpoint that is unreadable, which could otherwise return and hide later ones.
     fn read_content(&self) -> Result<Content, Error> {
         let (mut sync_result, mut candidates) = (self.directory.sync(LEDGER), Vec::new());
+        let erase_checkpoint =
+            |file: &NamedFile| file.write(&[0; DIRECT_ALIGNMENT], 0).and_then(|()| file.sync());
         for (file_index, name) in self.names.iter().enumerate() {
             let Some(file) = allow_absent(self.directory.open(name))? else { continue };
             // After a failed sync, the page cache has clean pages that differ from the disk.
             sync_result = sync_result.and(file.sync());
             file.evict_range(0..align(file.get_len()?));
-            let head = self.decode_head(&file.read(0, HEAD_LEN)?, CHECKPOINT_POSITION);
-            candidates.extend(head.map(|head| (file_index, file, head)));
+            match self.retry_read(|| file.read(0, HEAD_LEN))? {
+                Some(data) => {
+                    let head = self.decode_head(&data, CHECKPOINT_POSITION);
+                    candidates.extend(head.map(|head| (file_index, file, head)));
+                }
+                None => sync_result = sync_result.and(erase_checkpoint(&file)),
+            }
         }
         candidates.sort_by_key(|(.., head)| Reverse(head.generation));
         for (file_index, file, head) in candidates {
-            let file = ReadWindow::new(&file, NamedFile::read, MIN_READ_LEN);
-            let Some(mut items) = head.read_items(&file, 0)? else { continue };
+            let window = ReadWindow::new(&file, NamedFile::read, MIN_READ_LEN);
+            let Some(items) = self.retry_read(|| head.read_items(&window, 0))? else {
+                sync_result = sync_result.and(erase_checkpoint(&file));
+                continue;
+            };
+            let Some(mut items) = items else { continue };
             let (Head { generation, batch_id, .. }, end) = (head, head.get_batch_len());
             let mut tail = Tail { file_index, generation, checkpoint_len: end, end, batch_id };
-            while let Some(head) = self.decode_head(&file.read(tail.end, HEAD_LEN)?, tail.batch_id)
-                && let Some(appended_items) = head.read_items(&file, tail.end)?
-            {
+            loop {
+                let batch = self.retry_read(|| self.read_append(&window, tail))?;
+                let is_end_unreadable = batch.is_none();
+                let Some((head, appended_items)) = batch.flatten() else {
+                    return Ok(Content { tail, items, sync_result, is_end_unreadable });
+                };
                 items.extend(appended_items);
                 (tail.end, tail.batch_id) = (tail.end + head.get_batch_len(), head.batch_id);
             }
-            return Ok(Content { tail, items, sync_result });
         }
-        Ok(Content { tail: Tail::default(), items: Vec::new(), sync_result })
+        let (tail, items) = Default::default();
+        Ok(Content { tail, items, sync_result, is_end_unreadable: false })
+    }
+
+    /// Returns the batch after `tail`, unless there is no intact one.
+    fn read_append(
+        &self,
+        file: &ReadWindow,
+        tail: Tail,
+    ) -> Result<Option<(Head, Vec<Bytes>)>, Error> {
+        let Some(head) = self.decode_head(&file.read(tail.end, HEAD_LEN)?, tail.batch_id) else {
+            return Ok(None);
+        };
+        Ok(head.read_items(file, tail.end)?.map(|items| (head, items)))
+    }
+
+    /// Returns `None` if `read` fails twice although the device reads other blocks.
+    fn retry_read<T>(&self, read: impl Fn() -> Result<T, Error>) -> Result<Option<T>, Error> {
+        if let Ok(value) = read() {
+            return Ok(Some(value));
+        }
+        self.directory.check_readable()?;
+        Ok(read().ok())
     }
 
     fn decode_head(&self, data: &Bytes, previous_id: u64) -> Option<Head> {

@@ -128,6 +128,10 @@ impl Sections {
         self.initial_files.get(&section).is_some_and(|file| file.content_len > offset)
     }
 
+    pub fn has_partly_scanned_section(&self) -> bool {
+        !self.partly_scanned.lock().is_empty()
+    }
+
     pub fn is_partly_scanned(&self, section: u32) -> bool {
         self.partly_scanned.lock().contains(&section)
     }

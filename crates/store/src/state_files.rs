@@ -105,7 +105,7 @@ impl StateFiles {
 
     /// Opens or creates the checkpointed log `name`, and returns it with its last checkpoint and the
     /// items after it. They are durable, unless the disk refuses to sync, in which case appends fail.
-    /// Damage shortens the result. A read error that may hide an item is an error, and changes nothing.
+    /// Damage or an unreadable block shortens the result for good. A device that reads nothing is an error.
     /// Only one [`CheckpointLog`] per name may be alive.
     pub fn open_checkpoint_log(&self, name: &str) -> Result<(CheckpointLog, Vec<Bytes>), Error> {
         CheckpointLog::open(self.directory.clone(), self.salt, name)

@@ -45,7 +45,8 @@ pub trait Host {
 
 /// The head and the holdings, which a replica shares with the rest of its validator.
 ///
-/// `holdings` is locked first. Only the replica writes `state`, and never while it has `holdings`.
+/// Only the replica writes `state`, and never while it has `holdings`. It does lock `holdings` while it
+/// reads `state`, so any other thread must use `read_recursive`, as the methods do.
 #[derive(Debug, Default)]
 pub struct View {
     /// `None` until the origin or a snapshot is known.
@@ -55,12 +56,23 @@ pub struct View {
 }
 
 impl View {
+    /// Calls `call` with the holdings and the head, unless there is no state yet.
+    pub fn with_holdings<T>(&self, call: impl FnOnce(&mut Holdings, &State) -> T) -> Option<T> {
+        let mut holdings = self.holdings.lock();
+        self.state.read_recursive().as_ref().map(|state| call(&mut holdings, state))
+    }
+
     /// See [`Holdings::request_assurance`].
     pub fn request_assurance(&self, entry: Entry, now: Duration) -> Permission {
-        let mut holdings = self.holdings.lock();
+        self.with_holdings(|holdings, state| holdings.request_assurance(state, entry, now))
+            .unwrap_or(Permission::Unknown)
+    }
+
+    /// Returns whether the voters of `epoch` or a later one have signed the head. Until then a halted
+    /// ledger may need the votes of earlier keys, which therefore must not stop.
+    pub fn has_reached_voter_epoch(&self, epoch: EpochIndex) -> bool {
         let state = self.state.read_recursive();
-        (state.as_ref())
-            .map_or(Permission::Unknown, |state| holdings.request_assurance(state, entry, now))
+        state.as_ref().is_some_and(|state| state.header().voter_epoch >= epoch)
     }
 }
 

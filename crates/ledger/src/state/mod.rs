@@ -185,6 +185,12 @@ impl State {
         self.overview.get_status(entry, self.entries.registrations.get(entry).copied())
     }
 
+    /// Returns whether the state has certified an entry with the core, slot and report hash of `report`.
+    pub fn has_certified_report(&self, report: &Entry) -> bool {
+        let range = Entry::get_prefix_range(report.core, report.anchor_slot, &report.report_hash);
+        self.iterate_entries(range).any(|entry| self.get_status(entry) == Status::Certified)
+    }
+
     /// Returns the number of entries in the state.
     pub fn count_entries(&self) -> usize {
         self.entries.registrations.len()

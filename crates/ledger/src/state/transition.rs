@@ -2,7 +2,7 @@
 //!
 //! 1. **Certify.** A pending entry that the parent lists is certified if a quorum holds it.
 //! 2. **Drop.** It is dropped if its slot is settled at the parent and two thirds deny it.
-//! 3. **Close.** A core's slot closes if a quorum seals it, or if its retention ends.
+//! 3. **Close.** A core's slot closes if two thirds seal it, or if its retention ends.
 //! 4. **Register.** A block may list any pending entry, and a new one whose slot is open and has begun.
 
 use std::{collections::BTreeSet, ops::RangeInclusive, sync::Arc, time::Duration};

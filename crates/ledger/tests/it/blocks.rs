@@ -76,8 +76,8 @@ fn tally_has_exact_thresholds() {
         let child = apply_claim(&state, Claim::Unknown, sealed_end, count);
         [0, 1].map(|core| child.get_core_summary(core).closed_end)
     };
-    assert_eq!(get_closed_ends(50, 6), [0, 0]);
-    assert_eq!(get_closed_ends(50, 7), [50, state.get_settled_end()]);
+    assert_eq!(get_closed_ends(50, 5), [0, 0]);
+    assert_eq!(get_closed_ends(50, 6), [50, state.get_settled_end()]);
     assert_eq!(get_closed_ends(Slot::MAX, 9), [state.get_settled_end(); 2]);
     let (unsettled, _) = create_pending_state(&fixture, ANCHOR_SLOT);
     assert_eq!(apply_claim(&unsettled, Claim::Denied, 0, 9).get_status(&entry), Status::Pending);
@@ -301,4 +301,37 @@ fn shard_of_a_closed_slot_does_not_delay_a_seal() {
     let state = apply_groups(&state, vec![create_group(&state, Claim::Held, 50, 0..5)]).unwrap();
     let statement = make_statement(&state, &[create_entry(0, 49, 1)], false);
     assert!(statement.lagging_cores.iterate_values().eq([false; 2]));
+}
+
+#[test]
+fn known_loss_is_neither_denied_nor_sealed() {
+    let (state, entry) = create_pending_state(&Fixture::new(6, 1 << 20), SETTLED_SLOT);
+    let summarize_statement = |change: &dyn Fn(&mut Holdings)| {
+        let mut holdings = Holdings::default();
+        holdings.set_term_start(0);
+        change(&mut holdings);
+        holdings.finish_scan([], Slot::MAX);
+        let statement = holdings.draft_statement(&state).complete(|_| Some(false));
+        let is_lagging = statement.lagging_cores.iterate_values().next().unwrap();
+        (statement.claims.iterate_values().next().unwrap(), is_lagging)
+    };
+    assert_eq!(summarize_statement(&|_| {}), (Claim::Denied, false));
+    assert_eq!(summarize_statement(&|all| all.add_doubtful([entry])), (Claim::Unknown, false));
+    let unregistered = create_entry(0, ANCHOR_SLOT, 1);
+    assert_eq!(summarize_statement(&|all| all.add_doubtful([unregistered])), (Claim::Denied, true));
+    assert_eq!(summarize_statement(&|all| all.add_loss(ANCHOR_SLOT + 1)), (Claim::Unknown, true));
+    let add_checked_loss = |holdings: &mut Holdings| {
+        holdings.add_loss(ANCHOR_SLOT + 1);
+        holdings.set_registered_end(ANCHOR_SLOT + 1);
+    };
+    assert_eq!(summarize_statement(&add_checked_loss), (Claim::Unknown, false));
+}
+
+#[test]
+fn inherited_entries_of_the_own_term_are_ignored() {
+    let (state, _) = create_pending_state(&Fixture::new(6, 1 << 20), SETTLED_SLOT);
+    let (mut holdings, entries) = (Holdings::default(), [49, 50].map(|s| create_entry(0, s, 1)));
+    holdings.set_term_start(50);
+    holdings.set_inherited(entries.into());
+    assert!(holdings.iterate_unsealing(&state, 0).eq([entries[0]]));
 }

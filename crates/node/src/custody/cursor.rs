@@ -13,7 +13,7 @@ use coreguard_protocol::{
 use coreguard_store::{Error, Store};
 use tokio::time::sleep;
 
-use super::{Custody, load_state};
+use super::{Custody, entries::record_loss, load_state};
 use crate::{migration, request::RequestError};
 
 /// A [`Cursor`], and the store's checkpoint.
@@ -38,6 +38,7 @@ fn detect_loss(store: &Store, checkpoint: &[u8]) -> Result<bool, Error> {
     let has_lost = store.has_lost_records(checkpoint)?;
     if has_lost {
         tracing::warn!("retained entries are missing from the sections; fetching them from peers");
+        record_loss(store);
     }
     Ok(has_lost)
 }

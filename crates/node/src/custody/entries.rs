@@ -1,11 +1,37 @@
 //! The store, in the ledger's types. Every method blocks on the disk.
 
 use coreguard_ledger::Entry;
-use coreguard_protocol::{Reason, Slot, messages::MAX_LISTED_GUARANTEES};
-use coreguard_store::{Key, StoredRecord};
+use coreguard_protocol::{Reason, Slot, codec, messages::MAX_LISTED_GUARANTEES};
+use coreguard_store::{Key, Store, StoredRecord, Summary};
 
 use super::Catalog;
 use crate::request::RequestError;
+
+/// The slot before which records may be lost, or `Slot::MAX` until the network's time is known.
+const LOST_END_STATE: &str = "lost-end";
+
+/// The stored reports of some whole slots.
+#[derive(Default)]
+pub struct EntryPage {
+    pub held: Vec<Entry>,
+    /// Those whose shard may be damaged.
+    pub doubtful: Vec<Entry>,
+    /// Those whose head is damaged, in ascending slots. They lack the package hash and segments root.
+    pub unreadable: Vec<Entry>,
+    /// The slot after them, which is `Slot::MAX` after the last report.
+    pub end_slot: Slot,
+}
+
+/// Lets later starts know of a loss that this one has found.
+pub(super) fn record_loss(store: &Store) {
+    save_lost_end(store, Slot::MAX);
+}
+
+fn save_lost_end(store: &Store, lost_end: Slot) {
+    if let Err(error) = store.files().write_state(LOST_END_STATE, &codec::encode(&lost_end)) {
+        tracing::error!(%error, "cannot save that the store has lost records");
+    }
+}
 
 fn to_entry(record: &StoredRecord) -> Entry {
     let coreguard_store::Entry {
@@ -28,9 +54,25 @@ impl Catalog {
         is_certain.then_some(false).ok_or(Reason::NotSynced.into())
     }
 
-    /// Returns the entries of the stored reports of some whole slots from `start_slot` on, and the slot
-    /// after them, which is `Slot::MAX` after the last report.
-    pub fn list_entries(&self, start_slot: Slot) -> Result<(Vec<Entry>, Slot), RequestError> {
+    /// Returns the slot before which the store has lost unknown records, or zero. Call it once after
+    /// each start. `anchor_end` must exceed every anchor so far, and is needed only after a new loss.
+    pub fn load_lost_end(&self, anchor_end: Option<Slot>) -> Result<Slot, RequestError> {
+        self.check_index()?;
+        let saved_end = match self.store.files().read_state(LOST_END_STATE) {
+            Ok(None) => 0,
+            Ok(Some(value)) => codec::decode(&value).unwrap_or(Slot::MAX),
+            Err(_) => Slot::MAX,
+        };
+        if saved_end < Slot::MAX && !self.store.may_lack_records() {
+            return Ok(saved_end);
+        }
+        let lost_end = anchor_end.ok_or(Reason::NotSynced)?;
+        save_lost_end(&self.store, lost_end);
+        Ok(lost_end)
+    }
+
+    /// Returns one page of the stored reports from `start_slot` on.
+    pub fn list_entries(&self, start_slot: Slot) -> Result<EntryPage, RequestError> {
         self.check_index()?;
         let first_page =
             self.store.list_indexed(start_slot..Slot::MAX, None, None, MAX_LISTED_GUARANTEES)?;
@@ -41,15 +83,22 @@ impl Catalog {
             }
             None => (first_page, Slot::MAX),
         };
-        let mut entries = Vec::new();
-        for summary in summaries.iter().filter(|summary| summary.has_shard) {
-            entries.extend(
-                self.store
-                    .find_at((summary.anchor_slot, summary.report_hash))?
-                    .as_ref()
-                    .map(to_entry),
-            );
+        let mut page = EntryPage { end_slot, ..EntryPage::default() };
+        // The index does not tell a damaged shard from one that was never stored.
+        let has_damage = self.get_stats().damaged_count > 0;
+        for summary in summaries.into_iter().filter(|summary| summary.has_shard || has_damage) {
+            let Summary { core, anchor_slot, report_hash, .. } = summary;
+            match self.store.find_at((anchor_slot, report_hash))? {
+                Some(record) if record.shard_index().is_some() => page.held.push(to_entry(&record)),
+                Some(record) => page.doubtful.push(to_entry(&record)),
+                None => page.unreadable.push(Entry {
+                    core,
+                    anchor_slot,
+                    report_hash,
+                    ..Entry::default()
+                }),
+            }
         }
-        Ok((entries, end_slot))
+        Ok(page)
     }
 }

@@ -219,6 +219,10 @@ impl Retirement {
                 })
             }));
         let is_retired = chain.get_own_index().is_none()
+            && successors.iter().all(|successor| {
+                let end_epoch = chain.parameters().get_epoch_index(successor.tenure_end);
+                chain.ledger.has_reached_voter_epoch(end_epoch)
+            })
             && successors.iter().all(|successor| successor.holder.ed25519 != chain.own_key);
         (is_retired && !successors.is_empty()).then_some(successors)
     }

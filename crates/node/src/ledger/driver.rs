@@ -98,7 +98,11 @@ impl Driver {
         let (log, items) = ledger.handles.files.open_checkpoint_log(LOG_NAME)?;
         let chain = &ledger.handles.peers.chain;
         let events = Arc::new(EventStore::open(&ledger.handles.files, chain.parameters())?);
-        let records = items.iter().map_while(|item| codec::decode::<Record>(item).ok());
+        // A later start would not replay what is appended after an item that it cannot decode.
+        let mut is_log_behind = log.needs_checkpoint();
+        let records = items.iter().map_while(|item| {
+            codec::decode::<Record>(item).inspect_err(|_| is_log_behind = true).ok()
+        });
         let records = records.inspect(|record| {
             if let Record::Events(ranges) = record {
                 events.buffer_ranges(ranges.iter().cloned());
@@ -111,7 +115,7 @@ impl Driver {
             Replica::new(network, secret, uses_bls_key, random_seed, chain.ledger.clone(), records);
         // Only one call succeeds.
         let _ = ledger.events.set(events.clone());
-        Ok(Self { ledger, replica, is_log_behind: log.needs_checkpoint(), log, events })
+        Ok(Self { ledger, replica, is_log_behind, log, events })
     }
 
     /// Returns the effects, and the monotonic time of the next step.
@@ -151,6 +155,11 @@ impl Driver {
         }
         if self.is_log_behind {
             messages.retain(|(_, envelope)| matches!(envelope.message, Message::Status(_)));
+        } else if *ledger.durable_position.borrow() != self.replica.get_position() {
+            ledger.durable_position.send_replace(self.replica.get_position());
+        }
+        if !blocks.is_empty() {
+            ledger.updates.lock().clear();
         }
         if !sync_peers.is_empty() {
             ledger.request_sync(sync_peers);

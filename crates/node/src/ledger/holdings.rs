@@ -1,10 +1,14 @@
 //! Tells [`Holdings`] what ingest does not: the shards that were stored before the start, this key's
 //! term, and what its predecessor may have assured.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use coreguard_ledger::{Holdings, Inherited, MAX_REPLY_LEN, Request, State, Status};
-use coreguard_protocol::{ChainView, Reason, Slot, Tenure, codec, list_tenures_since};
+use coreguard_ledger::{Entry, Holdings, Inherited, MAX_INHERITED_COUNT, Request, State, Status};
+use coreguard_protocol::{
+    ChainView, MAX_CLOCK_SKEW, Public, Reason, Slot, Tenure,
+    codec::{self, Encode},
+    list_tenures_since,
+};
 use coreguard_runtime::{Pool, run_blocking, run_durable_write};
 use tokio::time::sleep;
 
@@ -15,20 +19,26 @@ use crate::request::RequestError;
 const INHERITED_STATE: &str = "ledger-inherited";
 /// How often a start checks whether the log has been replayed.
 const STATE_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// The slots after which a settled slot is closed, unless too few voters can seal it.
+const CLOSURE_DELAY_SLOTS: Slot = 2;
 
 impl Ledger {
     pub(super) async fn maintain_holdings(self: Arc<Self>) {
         let chain = &self.handles.peers.chain;
+        // Until the scan, the holdings neither seal nor deny.
+        let mut is_loss_known = false;
+        let mut registered = (0, BTreeSet::new());
         loop {
             let predecessor = self.find_predecessor();
             if let Some(predecessor) = &predecessor {
                 let term_start = predecessor.as_ref().map_or(0, |tenure| tenure.end_slot);
                 self.get_view().holdings.lock().set_term_start(term_start);
-                *self.predecessor.lock() = predecessor.as_ref().map(|tenure| tenure.holder.ed25519);
             }
-            while let Ok(true) = self.scan_store().await {}
+            is_loss_known = is_loss_known || self.load_loss().await.is_ok();
+            while is_loss_known && let Ok(true) = self.scan_store().await {}
+            self.check_lost_slots(&mut registered).await;
             if let Some(predecessor) = predecessor.flatten()
-                && self.with_holdings(|holdings, state| holdings.needs_inherited(state))
+                && self.get_view().with_holdings(|holdings, state| holdings.needs_inherited(state))
                     == Some(true)
                 && let Err(error) = self.inherit_entries(&predecessor).await
             {
@@ -38,11 +48,6 @@ impl Ledger {
             sleep(interval.unwrap_or(STATE_POLL_INTERVAL).min(chain.parameters().slot_duration()))
                 .await;
         }
-    }
-
-    fn with_holdings<T>(&self, call: impl FnOnce(&mut Holdings, &State) -> T) -> Option<T> {
-        let mut holdings = self.get_view().holdings.lock();
-        self.read_state(|state| call(&mut holdings, state))
     }
 
     /// Returns the previous holder of the index in this key's latest term, or `Some(None)` if no retained
@@ -71,9 +76,44 @@ impl Ledger {
         )
     }
 
+    async fn load_loss(&self) -> Result<(), RequestError> {
+        let (chain, catalog) = (&self.handles.peers.chain, self.handles.custody.catalog.clone());
+        // A guarantor's clock, and so an anchor, can be ahead of the network's time.
+        let anchor_end = (chain.agreement.get_irreversible_time())
+            .map(|time| chain.parameters().get_slot(time + 2 * MAX_CLOCK_SKEW) + 2);
+        let lost_end = run_blocking(Pool::Background, move || catalog.load_lost_end(anchor_end));
+        let lost_end = lost_end.await?;
+        self.get_view().holdings.lock().add_loss(lost_end);
+        Ok(())
+    }
+
+    /// Other validators close the slots in which this one has lost records, unless more than a third
+    /// have. This asks all voters then. `confirmers` have answered for `checked_end`.
+    async fn check_lost_slots(&self, (checked_end, confirmers): &mut (Slot, BTreeSet<Public>)) {
+        let stalled = self.get_view().with_holdings(|holdings, state| {
+            let end_slot = holdings.get_unsealable_end(state)?;
+            let is_overdue = state.get_settled_end() > end_slot.saturating_add(CLOSURE_DELAY_SLOTS);
+            is_overdue.then(|| (end_slot, state.voters().roster().clone()))
+        });
+        let Some((end_slot, roster)) = stalled.flatten() else { return };
+        if std::mem::replace(checked_end, end_slot) != end_slot {
+            *confirmers = BTreeSet::from([self.handles.peers.chain.own_key]);
+        }
+        for voter in &roster.validators {
+            if !confirmers.contains(&voter.ed25519) {
+                let (peer, request) = (voter.to_peer(), Request::CheckRegistered(end_slot));
+                if !matches!(self.query_peer(&peer, &request, 1).await, Ok(true)) {
+                    return;
+                }
+                confirmers.insert(voter.ed25519);
+            }
+        }
+        self.get_view().holdings.lock().set_registered_end(end_slot);
+    }
+
     /// Adds one page of the store's open slots to the holdings, and returns whether there was one.
     async fn scan_store(self: &Arc<Self>) -> Result<bool, RequestError> {
-        let Some(start_slot) = self.with_holdings(Holdings::begin_scan).flatten() else {
+        let Some(start_slot) = self.get_view().with_holdings(Holdings::begin_scan).flatten() else {
             return Ok(false);
         };
         let this = self.clone();
@@ -82,9 +122,17 @@ impl Ledger {
                 let status = this.read_state(|state| state.get_status(entry));
                 matches!(status, Some(Status::Unregistered | Status::Pending))
             };
-            let (mut entries, end_slot) = this.handles.custody.catalog.list_entries(start_slot)?;
-            entries.retain(is_undecided);
-            this.get_view().holdings.lock().finish_scan(entries, end_slot);
+            let mut page = this.handles.custody.catalog.list_entries(start_slot)?;
+            page.held.retain(is_undecided);
+            page.doubtful.retain(is_undecided);
+            page.unreadable.retain(|report| {
+                this.read_state(|state| state.has_certified_report(report)) != Some(true)
+            });
+            let unreadable_end = page.unreadable.last().map_or(0, |last| last.anchor_slot + 1);
+            let mut holdings = this.get_view().holdings.lock();
+            holdings.add_loss(unreadable_end);
+            holdings.add_doubtful(page.doubtful);
+            holdings.finish_scan(page.held, page.end_slot);
             Ok(true)
         };
         run_blocking(Pool::Background, scan_page).await
@@ -114,7 +162,7 @@ impl Ledger {
                 self.query_peer(
                     &holder.to_peer(),
                     &Request::GetInherited(term_start),
-                    MAX_REPLY_LEN,
+                    (MAX_INHERITED_COUNT + 1) * Entry::default().encoded_size(),
                 )
                 .await
             }

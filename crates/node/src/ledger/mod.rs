@@ -6,6 +6,7 @@
 //! | `host` | What the replica reads from the clock, the schedule and the store |
 //! | `server` | Serves CE 226 |
 //! | `reads` | Serves the head and proofs of events to any client |
+//! | `replies` | Builds its blocks, snapshots and inherited entries |
 //! | `sync` | Confirms the head after a start, and fetches blocks and snapshots |
 //! | `events` | Stores the events, and fetches the missing ones |
 //! | `holdings` | Finds the shards that the store had before the start, and those of a predecessor |
@@ -15,6 +16,7 @@ mod events;
 mod holdings;
 mod host;
 mod reads;
+mod replies;
 mod server;
 mod sync;
 
@@ -41,7 +43,7 @@ use coreguard_runtime::{Clock, Pool, run_blocking};
 use coreguard_store::StateFiles;
 use parking_lot::Mutex;
 use tokio::{
-    sync::{Notify, Semaphore, SetOnce, mpsc},
+    sync::{Notify, Semaphore, SetOnce, mpsc, watch},
     time::timeout,
 };
 
@@ -101,9 +103,13 @@ pub struct Ledger {
     commands: mpsc::UnboundedSender<Command>,
     /// The last blocks, for peers that are slightly behind.
     recent_blocks: Mutex<VecDeque<Arc<CertifiedBlock>>>,
+    /// The driver empties it at each new head.
+    updates: Mutex<replies::UpdateCache>,
+    /// The position of the last head that the log has.
+    durable_position: watch::Sender<Position>,
     round: AtomicU32,
-    /// It may have left the mesh before its head has settled its term, and then gets that head here.
-    predecessor: Mutex<Option<Public>>,
+    /// The validators of the retained slots. One that has left the mesh needs a head before it stops.
+    retained_keys: Mutex<BTreeSet<Public>>,
     /// The validators that have claimed a later head, and what wakes the tasks that fetch it.
     sync_peers: Mutex<BTreeSet<Public>>,
     sync_signal: Notify,
@@ -131,8 +137,10 @@ impl Ledger {
             handles,
             commands,
             recent_blocks: Mutex::default(),
+            updates: Mutex::default(),
+            durable_position: watch::Sender::default(),
             round: AtomicU32::default(),
-            predecessor: Mutex::default(),
+            retained_keys: Mutex::default(),
             sync_peers: Mutex::default(),
             sync_signal: Notify::new(),
             deliveries: PeerTurns::default(),

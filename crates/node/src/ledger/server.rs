@@ -3,10 +3,9 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use coreguard_ledger::{Host, MAX_REQUEST_LEN, Position, Request, Update};
+use coreguard_ledger::{MAX_REQUEST_LEN, Request};
 use coreguard_network::TrafficClass;
-use coreguard_protocol::{Hash, Reason, Slot, codec, messages::MAX_SMALL_MESSAGE_LEN};
-use coreguard_runtime::{Pool, run_blocking};
+use coreguard_protocol::{Reason, codec, messages::MAX_SMALL_MESSAGE_LEN};
 use futures::TryFutureExt;
 use tokio::sync::oneshot;
 
@@ -21,7 +20,7 @@ impl Ledger {
     pub async fn handle_request(self: &Arc<Self>, stream: &mut Stream) -> Result<(), RequestError> {
         let peer = stream.peer;
         let is_client = !stream.is_validator
-            && *self.predecessor.lock() != Some(peer.0)
+            && !self.retained_keys.lock().contains(&peer.0)
             && self.find_peer(&peer.0).is_none();
         stream.sender.set_class(TrafficClass::Reads);
         let mut call = Call::<Query>::new(stream);
@@ -57,8 +56,11 @@ impl Ledger {
                 self.serve_query(call, self.encode_update(position, hash)).await
             }
             Some(Request::GetInherited(term_start)) => {
-                let reply = self.encode_inherited(term_start);
+                let reply = self.encode_inherited(peer.0, term_start);
                 self.serve_query(call, reply.inspect_err(|_| self.request_sync([peer.0]))).await
+            }
+            Some(Request::CheckRegistered(end_slot)) => {
+                self.serve_query(call, self.encode_registered(end_slot)).await
             }
             Some(Request::GetEvents(queries)) => {
                 call.request.sender.set_class(TrafficClass::Background);
@@ -88,36 +90,5 @@ impl Ledger {
         // The channel closes only at shutdown.
         self.commands.send(create_command(sender)).map_err(|_| Reason::LocalFailure)?;
         receiver.await.map_err(|_| Reason::LocalFailure)
-    }
-
-    async fn encode_update(&self, position: Position, hash: Hash) -> Result<Bytes, Reason> {
-        let own_position = self.get_position();
-        let blocks = {
-            let recent_blocks = self.recent_blocks.lock();
-            let later =
-                recent_blocks.iter().skip_while(|block| block.block.header.parent_hash != hash);
-            Vec::from_iter(later.cloned())
-        };
-        let _permit = self.large_replies.acquire().await;
-        let update = if position >= own_position || !blocks.is_empty() {
-            Update::Blocks(blocks)
-        } else {
-            let snapshot = self.run_command(Command::CreateSnapshot).await?;
-            Update::Snapshot(snapshot.ok_or(Reason::NotSynced)?.into())
-        };
-        Ok(run_blocking(Pool::Short, move || codec::encode(&update)).await)
-    }
-
-    async fn encode_inherited(self: &Arc<Self>, term_start: Slot) -> Result<Bytes, Reason> {
-        let (_permit, this) = (self.large_replies.acquire().await, self.clone());
-        let list_entries = move || {
-            // The copy lets assurances proceed during the reads. It follows the head that it is used with.
-            let entries = this.read_state(|state| {
-                let holdings = this.get_view().holdings.lock().clone();
-                holdings.list_assurable(state, term_start, |entry| this.find_shard(entry))
-            });
-            entries.flatten().map(|entries| codec::encode(&entries))
-        };
-        run_blocking(Pool::Short, list_entries).await.ok_or(Reason::NotSynced)
     }
 }

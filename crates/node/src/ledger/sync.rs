@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use coreguard_ledger::{MAX_REPLY_LEN, Position, Request, Update};
 use coreguard_network::PeerDetails;
 use coreguard_protocol::{ChainView, Public, Reason, Validator, messages::MAX_SMALL_MESSAGE_LEN};
-use futures::{StreamExt, future::join3, stream};
+use futures::{StreamExt, future::join4, stream};
 use rand::seq::{IteratorRandom, SliceRandom};
 use tokio::time::{Instant, sleep};
 
@@ -30,7 +30,28 @@ impl Ledger {
         });
         let mut rng = self.handles.peers.chain.create_rng("ledger peers");
         let from_anyone = self.follow_claims(|| self.handles.peers.sample(&mut rng).next());
-        join3(self.confirm_head(), from_claimant, from_anyone).await;
+        join4(self.confirm_head(), from_claimant, from_anyone, self.track_retained_keys()).await;
+    }
+
+    /// Updates `retained_keys`. Nobody tells a replaced validator of new blocks, so it asks in each slot.
+    async fn track_retained_keys(&self) {
+        let chain = &self.handles.peers.chain;
+        let (parameters, mut known_epochs) = (chain.parameters(), 0..0);
+        loop {
+            let retained_start = self.read_state(|state| state.header().retained_start);
+            let current_epoch = parameters.get_epoch_index(chain.get_current_slot());
+            let epochs = parameters.get_epoch_index(retained_start.unwrap_or(0)).min(current_epoch)
+                ..current_epoch.saturating_add(1).min(chain.schedule.end_epoch());
+            if std::mem::replace(&mut known_epochs, epochs.clone()) != epochs {
+                let holders = (0..parameters.validator_count)
+                    .flat_map(|index| chain.get_holders(index, epochs.clone()));
+                *self.retained_keys.lock() = holders.map(|holder| holder.ed25519).collect();
+            }
+            if chain.get_latest_epoch(current_epoch).find_validator(&chain.own_key).is_none() {
+                self.sync_signal.notify_one();
+            }
+            sleep(parameters.slot_duration()).await;
+        }
     }
 
     /// Notes that `validators` have claimed a later head.
@@ -112,6 +133,8 @@ impl Ledger {
             let ahead = Vec::from_iter(
                 claims.iter().filter(|(_, claim)| **claim > position).map(|(key, _)| *key),
             );
+            // A peer can lose the head that it has claimed, so it is asked again.
+            claims.retain(|_, claim| *claim <= position);
             if !ahead.is_empty() {
                 self.request_sync(ahead);
             }

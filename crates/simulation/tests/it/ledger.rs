@@ -4,10 +4,10 @@
 
 use std::{path::Path, time::Duration};
 
-use coreguard_ledger::{Header, Height, Position, Request};
+use coreguard_ledger::{Header, Height, Position, Record, Request};
 use coreguard_protocol::{CoreIndex, codec, get_group_quota, messages::kind};
 use coreguard_simulation::{Cluster, ClusterConfig, FaultyPeer, HostIndex, RepeatedKey};
-use coreguard_store::{Fault, FaultKind};
+use coreguard_store::{Fault, FaultKind, FileSystem};
 use futures::future::join_all;
 use tokio::time::Instant;
 
@@ -99,11 +99,7 @@ fn successor_votes_and_seals_in_place_of_its_predecessor() {
 #[test]
 fn receipts_continue_in_a_halt_and_are_certified_after_it() {
     run_ledger(async |cluster| {
-        for host in cluster.list_hosts() {
-            cluster.get_host(host).behavior.lock().rewrite = Some(Box::new(|context, message| {
-                (context.kind != kind::LEDGER || !context.is_initiator).then_some(message)
-            }));
-        }
+        set_ledger_muted(cluster, cluster.list_hosts(), true);
         cluster.wait_slots(1).await;
         let height = get_head(cluster, 0).height;
         let packages = certify_series(cluster, 25).await;
@@ -112,7 +108,7 @@ fn receipts_continue_in_a_halt_and_are_certified_after_it() {
             packages.iter().all(|package| cluster.observer.count_permitted_assurers(package) == 9)
         );
 
-        cluster.list_hosts().for_each(|host| cluster.get_host(host).behavior.lock().rewrite = None);
+        set_ledger_muted(cluster, cluster.list_hosts(), false);
         let is_certified = |cluster: &Cluster| {
             packages.iter().all(|package| cluster.observer.is_certified(package))
         };
@@ -142,26 +138,136 @@ fn blocks_resume_after_every_disk_has_failed_its_syncs() {
     });
 }
 
-/// Messages that wait for the ledger must not use up the streams of their senders.
+/// Requires that `host` is among the voters of new blocks.
+async fn check_voting(cluster: &mut Cluster, host: HostIndex) {
+    let others = Vec::from_iter(cluster.list_hosts().filter(|&other| other != host).take(2));
+    cluster.kill(others.clone());
+    assert!(count_new_blocks(cluster, 3).await >= 10);
+    cluster.restart(others).await;
+}
+
 #[test]
-fn validator_with_an_unreadable_log_keeps_assuring() {
-    run_with(
-        ClusterConfig { block_ms: Some(1_000), ..ClusterConfig::new(1, 6) },
-        async |cluster| {
+fn validator_with_an_unreadable_log_votes_again() {
+    run_ledger(async |cluster| {
+        for (file_index, offset) in [(0, 0), (1, 0), (0, 4_096), (1, 4_096)] {
             cluster.wait_slots(2).await;
-            let disk = cluster.get_host(5).disk.snapshot();
-            disk.make_block_unreadable(Path::new("/data/ledger/ledger.0"), 0);
-            cluster.replace_disk(5, disk);
-            cluster.restart([5]).await;
-            assert!(count_new_blocks(cluster, 120).await == 0 && get_head(cluster, 0).height > 300);
-            let stream_count = cluster.get_host(5).get_status().unwrap().network.stream_count;
-            cluster.kill([4]);
-            let start = Instant::now();
-            certify_small(cluster, 0).await;
-            assert!(start.elapsed() < Duration::from_secs(1), "{:?}", start.elapsed());
-            assert!(stream_count < 100, "{stream_count} streams are open");
-        },
-    );
+            let (disk, path) =
+                (cluster.get_host(8).disk.snapshot(), format!("/data/ledger/ledger.{file_index}"));
+            disk.make_block_unreadable(Path::new(&path), offset);
+            cluster.replace_disk(8, disk);
+            cluster.restart([8]).await;
+            check_voting(cluster, 8).await;
+        }
+    });
+}
+
+#[test]
+fn votes_after_an_undecodable_record_are_replayed() {
+    run_ledger(async |cluster| {
+        let open_log = async |cluster: &mut Cluster| {
+            cluster.kill([8]);
+            tokio::time::sleep(Duration::from_millis(100)).await;
+            cluster.open_store(8).files().open_checkpoint_log("ledger").unwrap()
+        };
+        open_log(cluster).await.0.append(&[vec![u8::MAX].into()]).unwrap();
+        cluster.restart([8]).await;
+        check_voting(cluster, 8).await;
+        let (_, items) = open_log(cluster).await;
+        assert!(items.iter().all(|item| codec::decode::<Record>(item).is_ok()));
+    });
+}
+
+/// Makes `hosts` send none of the ledger's requests, or all of them again.
+fn set_ledger_muted(cluster: &Cluster, hosts: impl Iterator<Item = HostIndex>, is_muted: bool) {
+    for host in hosts {
+        cluster.get_host(host).behavior.lock().rewrite = Some(Box::new(move |context, message| {
+            (!is_muted || context.kind != kind::LEDGER || !context.is_initiator).then_some(message)
+        }));
+    }
+}
+
+async fn count_released_validators(cluster: &mut Cluster) -> usize {
+    let status = cluster.create_client().fetch_network_status().await.unwrap();
+    status.replaced_validators.iter().filter(|replaced| replaced.may_stop).count()
+}
+
+#[test]
+fn validators_that_are_replaced_in_a_halt_keep_voting_and_may_stop_only_afterwards() {
+    run_with(ClusterConfig { epoch_count: 2, ..ClusterConfig::new(1, 6) }, async |cluster| {
+        let successors = [(0, 1), (1, 100)]
+            .map(|(validator, epoch_count)| cluster.replace_validator(validator, epoch_count));
+        cluster.publish_schedule().await;
+        cluster.restart(successors).await;
+        cluster.wait_slots(4).await;
+        set_ledger_muted(cluster, cluster.list_hosts(), true);
+        cluster.wait_for_slot(cluster.parameters().get_epoch_start(7)).await;
+        cluster.restart([0]).await;
+        for _ in 0..3 {
+            assert_eq!(count_released_validators(cluster).await, 0);
+            cluster.wait_slots(4).await;
+        }
+
+        set_ledger_muted(cluster, cluster.list_hosts(), false);
+        let slot = cluster.get_slot();
+        assert!(cluster.wait_until(30, |cluster| get_head(cluster, 5).closed_end > slot).await);
+        count_released_validators(cluster).await;
+        assert_eq!(count_released_validators(cluster).await, 2);
+    });
+}
+
+#[test]
+fn predecessor_answers_only_its_successor_and_only_from_a_durable_head() {
+    run_with(ClusterConfig { epoch_count: 1, ..ClusterConfig::new(1, 9) }, async |cluster| {
+        let successor = cluster.replace_validator(0, 100);
+        cluster.publish_schedule().await;
+        let term_start = cluster.parameters().epoch_slots;
+        cluster.wait_for_slot(term_start).await;
+        let fault = Fault { kind: FaultKind::SyncError, after_operations: 0 };
+        cluster.get_host(0).disk.set_fault(Some(fault));
+        let request = vec![codec::encode(&Request::GetInherited(term_start))];
+        let peer = FaultyPeer::start(cluster, successor);
+        cluster.wait_for_slot(cluster.parameters().get_settled_slot(term_start) + 4).await;
+        assert!(get_head(cluster, 0).closed_end >= term_start);
+        assert!(peer.send_request(0, kind::LEDGER, request.clone()).await.is_none());
+
+        cluster.get_host(0).disk.set_fault(None);
+        cluster.wait_slots(3).await;
+        peer.send_request(0, kind::LEDGER, request.clone()).await.unwrap();
+        let other_peer = FaultyPeer::start(cluster, 1);
+        assert!(other_peer.send_request(0, kind::LEDGER, request).await.is_none());
+    });
+}
+
+/// A package gets its receipt in a halt. All hosts but one then lose it, and that one is down.
+#[test]
+fn known_loss_neither_expires_a_receipt_nor_halts_the_closure_for_good() {
+    run_with(ClusterConfig::new(1, 6), async |cluster| {
+        set_ledger_muted(cluster, cluster.list_hosts(), true);
+        let package = certify_small(cluster, 0).await;
+        let anchor_slot = package.signed.anchor_slot;
+        cluster.wait_for_slot(cluster.parameters().get_settled_slot(anchor_slot) + 10).await;
+        cluster.kill(0..6);
+        for host in [0, 1, 2, 3, 5] {
+            let disk = cluster.get_host(host).disk.snapshot();
+            for (path, _) in disk.list_files() {
+                if path.starts_with("/data/sections") {
+                    disk.remove(&path).unwrap();
+                }
+            }
+            cluster.replace_disk(host, disk);
+        }
+        cluster.restart([0, 1, 2, 3, 5]).await;
+        set_ledger_muted(cluster, cluster.list_hosts(), false);
+        assert!(count_new_blocks(cluster, 40).await >= 10);
+        cluster.restart([0, 1, 2, 3, 5]).await;
+        assert!(count_new_blocks(cluster, 40).await >= 10);
+        assert!(get_head(cluster, 0).closed_end <= anchor_slot);
+
+        cluster.restart([4]).await;
+        let slot = cluster.get_slot();
+        assert!(cluster.wait_until(30, |cluster| get_head(cluster, 0).closed_end > slot).await);
+        assert_eq!(cluster.get_host(0).get_status().unwrap().ledger.pending_count, 1);
+    });
 }
 
 #[test]

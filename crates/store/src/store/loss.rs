@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::path::Path;
+use std::sync::atomic::Ordering;
 
 use bytes::{Buf, BufMut};
 
@@ -72,7 +73,14 @@ impl Store {
             let record_count = *record_counts.get(&section).filter(|_| is_same_file).unwrap_or(&0);
             has_lost |= record_count < expected_count && max_anchor_slot >= expired_end;
         }
+        self.has_found_loss.fetch_or(has_lost, Ordering::SeqCst);
         Ok(has_lost)
+    }
+
+    /// Returns whether [`Self::has_lost_records`] has found a loss since the start, or a read error
+    /// has hidden a part of a section from a scan.
+    pub fn may_lack_records(&self) -> bool {
+        self.has_found_loss.load(Ordering::SeqCst) || self.sections.has_partly_scanned_section()
     }
 
     /// Returns the counts of the sections up to that of `end`. Later records must not offset a loss.

@@ -47,6 +47,7 @@ pub struct Store {
     recent_heads: RwLock<RecentHeads>,
     writer: Mutex<Writer>,
     is_recovered: AtomicBool,
+    has_found_loss: AtomicBool,
     is_indexed: AtomicBool,
     /// Whether the last check of the device failed.
     is_unreadable: AtomicBool,
@@ -119,6 +120,7 @@ impl Store {
             recent_heads: RwLock::default(),
             writer: Mutex::new(Writer::new(padding.end)),
             is_recovered: false.into(),
+            has_found_loss: false.into(),
             is_indexed: false.into(),
             is_unreadable: false.into(),
             damage: Mutex::default(),

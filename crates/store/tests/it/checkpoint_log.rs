@@ -144,15 +144,28 @@ fn damage_gives_a_prefix_or_the_older_generation_and_later_items_never_return() 
 }
 
 #[test]
-fn read_error_fails_the_open_only_if_it_may_hide_an_item() {
-    for (file_index, offset, is_hiding) in
-        [(1, 0, true), (1, 4096, true), (1, 8192, true), (1, 16384, false), (0, 4096, false)]
-    {
+fn unreadable_block_shortens_the_log_and_never_hides_later_items() {
+    for (blocks, range) in [
+        (&[(1, 0)][..], 0..2),
+        (&[(1, 4096)], 2..3),
+        (&[(1, 8192)], 2..4),
+        (&[(0, 4096)], 2..5),
+        (&[(0, 0), (1, 0)], 0..0),
+    ] {
         let (disk, items) = create_two_generations();
-        disk.make_block_unreadable(&get_path(file_index), offset);
-        assert_eq!(open_log(&disk).is_err(), is_hiding);
+        for &(file_index, offset) in blocks {
+            disk.make_block_unreadable(&get_path(file_index), offset);
+        }
+        let (mut log, mut expected) = open_log(&disk).unwrap();
+        assert_eq!(expected, items[range]);
+        expected.push(Bytes::from_static(b"later"));
+        match log.needs_checkpoint() {
+            true => log.replace(&expected).unwrap(),
+            false => log.append(&expected[expected.len() - 1..]).unwrap(),
+        }
+        drop(log);
         disk.restore_unreadable_blocks();
-        assert_eq!(open_log(&disk).unwrap().1, items[2..]);
+        assert_eq!(open_log(&disk).unwrap().1, expected);
     }
 }
 

@@ -92,7 +92,7 @@ impl Key {
 
     pub fn compute_handover(&self, head: &State, is_readable: bool) -> Option<bool> {
         let find_shard = |_: &Entry| is_readable.then_some(self.has_shard);
-        Some(!self.holdings.list_assurable(head, TERM_START, find_shard)?.is_empty())
+        Some(!self.holdings.list_assurable(head, TERM_START)?.complete(find_shard)?.is_empty())
     }
 
     pub fn inherit_entry(&mut self, entry: Entry, has_entry: bool) {

@@ -210,25 +210,11 @@ impl Search<'_> {
             (0..graph.sets.values.len())
                 .map(|set| graph.iterate_keys(set).any(|key| key.has_assured)),
         );
-        // A slot closes by a quorum, which is one seal more than safety needs. That margin would hide
-        // a wrong seal of the one successor, so only faults and indices without a seal may have signed.
-        let (count, fault_count) = (
-            usize::from(self.config.validator_count),
-            self.config.liar_count + self.config.lossy_count,
-        );
-        let is_unregistered = self.chain.iter().all(|state| state.get_listed_entries().is_empty());
-        let max_signer_count =
-            if is_expired && is_unregistered { fault_count + count / 3 - 1 } else { count };
         for world in worlds {
             let roles = world.iter().filter(|(_, set)| has_assured[*set]).map(|(role, _)| *role);
             // A predecessor and its successor have one index.
             let indices = roles.dedup_by(|left, _| *left == Role::Predecessor);
             let signer_count = indices.count() + self.config.liar_count;
-            assert!(
-                signer_count <= max_signer_count,
-                "a sealer has assured after {:#?}",
-                self.trace
-            );
             if signer_count >= self.get_head().parameters().quorum() {
                 assert!(!is_expired, "an expired entry has a receipt after {:#?}", self.trace);
                 self.totals.outcomes.insert("receipt");
