@@ -43,6 +43,18 @@ pub enum Permission {
     Unknown,
 }
 
+impl Permission {
+    /// Returns what follows from `status` alone, if the ledger has decided the entry.
+    pub fn from_status(status: Status) -> Option<Self> {
+        match status {
+            Status::Certified => Some(Self::Granted),
+            Status::Dropped => Some(Self::Refused),
+            Status::Closed => Some(Self::IfCertified),
+            Status::Unregistered | Status::Pending => None,
+        }
+    }
+}
+
 /// What a validator knows of the shards that its index holds, as far as the ledger has not decided them.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Holdings {
@@ -206,12 +218,10 @@ impl Holdings {
     pub fn request_assurance(&mut self, state: &State, entry: Entry, now: Duration) -> Permission {
         let (parameters, height) = (state.parameters(), state.header().height);
         let status = state.get_status(&entry);
-        match status {
-            Status::Certified => return Permission::Granted,
-            Status::Dropped => return Permission::Refused,
-            Status::Closed => return Permission::IfCertified,
-            Status::Unregistered | Status::Pending => self.add_entry(entry, now),
+        if let Some(permission) = Permission::from_status(status) {
+            return permission;
         }
+        self.add_entry(entry, now);
         let Some(start_height) = self.start_height else { return Permission::Unknown };
         // Until this key's term starts, its predecessor makes statements on heads that may be later.
         let is_term_final = is_record_final(state, self.term_start);

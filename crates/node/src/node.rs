@@ -206,7 +206,8 @@ impl Node {
         let ledger = Ledger::start(ledger_handles, VoterSecret::new(&seed));
         supervisor
             .spawn_service("expired roots", custody.clone().index_expired_events(ledger.clone()));
-        let signer = Arc::new(Signer::new(seed, signing_log, chain.clone(), &custody));
+        let signer =
+            Arc::new(Signer::new(seed, signing_log, chain.clone(), &custody, ledger.clone()));
         supervisor.spawn_service("signing log", signer.clone().prune_log());
         let addresses = Arc::new(Addresses {
             book: AddressBook::new(endpoint.clone(), chain.schedule.clone(), clock.clone()),

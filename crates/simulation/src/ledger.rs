@@ -17,10 +17,10 @@ use std::{
     time::Duration,
 };
 
-use coreguard_ledger::{Entry, EventKind, FinalBlock, Header, Height, Permission, State, Status};
+use coreguard_ledger::{Entry, EventKind, FinalBlock, Header, Height, State, Status};
 use coreguard_node::LedgerProbe;
 use coreguard_protocol::{
-    ChainView, Hash, MAX_CLOCK_SKEW, Network, Parameters, Slot, ValIndex, hex::to_hex,
+    ChainView, Hash, MAX_CLOCK_SKEW, Network, Parameters, ValIndex, hex::to_hex,
 };
 use tokio::time::Instant;
 
@@ -35,7 +35,7 @@ type Breach = (u8, String);
 /// What the processes have done with one entry.
 pub(crate) struct EntryHistory {
     holders: BTreeSet<ValIndex>,
-    /// The indices that have signed an assurance with the ledger's permission.
+    /// The indices that have assured or confirmed it.
     pub assurers: BTreeSet<ValIndex>,
     /// When its anchor slot began, and how often the clocks had stepped by then.
     anchor_time: (Instant, u32),
@@ -60,8 +60,6 @@ pub(crate) struct LedgerHistory {
     pub clock_step_count: u32,
     /// The latest time of any correct validator's clock, and when it was read.
     latest_time: Option<(Duration, Instant)>,
-    /// Validators delete by their own clocks, which run during a halt. They then deny what they assured.
-    oldest_stored_anchor: Slot,
     /// The blocks that became final after round zero.
     pub late_block_count: u64,
 }
@@ -150,7 +148,7 @@ impl LedgerHistory {
             return Ok(());
         };
         let is_expired = matches!(state.get_status(entry), Status::Dropped | Status::Closed)
-            && entry.anchor_slot >= state.header().retained_start.max(self.oldest_stored_anchor)
+            && entry.anchor_slot >= state.header().retained_start
             && !self.certified.contains(entry);
         let assurers = &self.entries[entry].assurers;
         require(
@@ -198,10 +196,7 @@ fn describe(entry: &Entry, problem: &str) -> String {
 
 impl Probe {
     fn update_history(&self, update: impl FnOnce(&mut LedgerHistory) -> Result<(), Breach>) {
-        let (mut history, parameters) =
-            (self.observer.ledger.lock(), self.observer.schedule.parameters());
-        history.oldest_stored_anchor =
-            parameters.get_oldest_retained_anchor(parameters.get_slot(self.network_clock.now()));
+        let mut history = self.observer.ledger.lock();
         if let Err((invariant, cause)) = update(&mut history) {
             // One broken invariant would be reported again for each later block.
             history.faulty_indices = None;
@@ -242,10 +237,9 @@ impl LedgerProbe for Probe {
             .insert(self.validator);
     }
 
-    fn observe_assurance(&self, entry: Entry, permission: Permission) {
+    fn observe_assurance(&self, entry: Entry) {
         self.update_history(|history| {
-            let assurers = &mut self.get_entry_history(history, entry).assurers;
-            assurers.extend((permission == Permission::Granted).then_some(self.validator));
+            self.get_entry_history(history, entry).assurers.insert(self.validator);
             history.check_assurers(&entry)
         });
     }

@@ -34,8 +34,15 @@ impl Candidate {
         let Body { origin, records, .. } = body;
         let is_origin_known = origin.as_ref().is_none_or(|origin| {
             let parameters = context.state.parameters();
-            host.get_origin()
-                .is_some_and(|own| is_origin_acceptable(parameters, round, origin, &own))
+            // An earlier release on this validator may have excluded reports of any settled slot.
+            let is_recent = host.get_network_time().is_some_and(|time| {
+                parameters.get_slot(Duration::from_millis(header.time_ms))
+                    >= parameters.get_settled_anchor_end(parameters.get_slot(time))
+            });
+            is_recent
+                && host
+                    .get_origin()
+                    .is_some_and(|own| is_origin_acceptable(parameters, round, origin, &own))
         });
         if !is_origin_known || records.0.iter().any(|signed| host.has_other_record(&signed.record))
         {

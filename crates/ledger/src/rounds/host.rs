@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use coreguard_protocol::{
-    EpochIndex, Public, RecordList, ScheduleRecord,
+    EpochIndex, Public, RecordList, ScheduleRecord, Slot,
     codec::{Decode, Encode},
 };
 use parking_lot::{Mutex, RwLock};
@@ -66,6 +66,11 @@ impl View {
     pub fn request_assurance(&self, entry: Entry, now: Duration) -> Permission {
         self.with_holdings(|holdings, state| holdings.request_assurance(state, entry, now))
             .unwrap_or(Permission::Unknown)
+    }
+
+    /// See [`State::get_first_block_slot`].
+    pub fn get_first_block_slot(&self) -> Slot {
+        self.state.read_recursive().as_ref().map_or(Slot::MAX, State::get_first_block_slot)
     }
 
     /// Returns whether the voters of `epoch` or a later one have signed the head. Until then a halted

@@ -60,12 +60,13 @@ impl Proposer {
         self.statements.values().map(Vec::len).max().unwrap_or(0)
     }
 
-    /// Returns `None` for the first block while the host does not know the origin.
+    /// Returns `None` for the first block while the host does not know the origin or the time.
     pub fn build_block(&mut self, context: &mut Context, round: Round) -> Option<Arc<Candidate>> {
         let (host, mut state) = (context.host, context.state);
         let (mut body, origin_state) = (Body::default(), &mut None);
         let mut oversized_groups = None;
         if state.header().height == 0 {
+            host.get_network_time()?;
             let origin = body.origin.insert(host.get_origin()?);
             let margin_ms = get_origin_margin_ms(state.parameters(), round);
             origin.retention_time_ms = origin.retention_time_ms.saturating_sub(margin_ms);

@@ -33,6 +33,8 @@ struct Overview {
     header: Header,
     /// The hash of `header`.
     hash: Hash,
+    /// The slot of the first block's time, or `Slot::MAX` before that block.
+    first_slot: Slot,
     /// The entries of that block.
     listed: Arc<[Entry]>,
     cores: Vec<Arc<CoreState>>,
@@ -68,7 +70,7 @@ impl Overview {
             next_voters_hash: self.voters.hash(),
             schedule_end_epoch: schedule.get_end_epoch(),
             schedule_hash: schedule.get_hash(),
-            state_root: hash_value(&rest),
+            state_root: hash_value(&(rest, self.first_slot)),
             events_root: compute_summaries_root(&self.cores),
             ..self.header
         };
@@ -96,6 +98,7 @@ impl State {
                 ..Header::default()
             },
             hash: hash_value(&(b"coreguard_ledger_origin", network.id(), voters.hash())),
+            first_slot: Slot::MAX,
             listed: Arc::default(),
             cores: vec![Arc::default(); network.parameters().core_count().into()],
             entries_hash: SetHash::default(),
@@ -157,6 +160,12 @@ impl State {
     /// Returns the slot of the head's time.
     pub fn get_slot(&self) -> Slot {
         self.parameters().get_slot(Duration::from_millis(self.header().time_ms))
+    }
+
+    /// Returns the slot of the first block, or `Slot::MAX` before it. Release 0.3.0 can have called only
+    /// packages of earlier slots expired.
+    pub fn get_first_block_slot(&self) -> Slot {
+        self.overview.first_slot
     }
 
     /// Returns the first anchor slot that is not settled.

@@ -118,6 +118,8 @@ impl State {
             voter_epoch: self.overview.get_next_voter_epoch(parameters),
             ..*parent
         };
+        overview.first_slot =
+            overview.first_slot.min(parameters.get_slot(Duration::from_millis(time_ms)));
         let tally = self.tally_statements(&body.statements);
         let transition = Transition { overview, changes: Changes::new(), events: Vec::new() };
         let mut draft = Draft { parent: self, transition, body };

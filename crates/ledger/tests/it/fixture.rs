@@ -109,7 +109,7 @@ pub fn sign_message(message: &[u8], indices: Range<ValIndex>) -> Signatures {
 
 /// Returns `ballot` with the signatures of the first `signer_count` validators.
 pub fn certify_ballot(ballot: Ballot, signer_count: ValIndex) -> Certificate {
-    let message = (b"coreguard_ledger_vote", ballot).encode();
+    let message = (b"coreguard_ledger_ballot", ballot).encode();
     Certificate { ballot, signatures: sign_message(&message, 0..signer_count) }
 }
 

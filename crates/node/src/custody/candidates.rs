@@ -282,7 +282,7 @@ impl Synchronizer {
                 };
                 counts.insert((rotation.start, core), count + 1);
                 if count < get_group_quota(&rotation) * (1 + usize::from(is_inherited)) {
-                    let is_early = chain.get_ledger_head().is_none();
+                    let is_early = position.anchor_slot < chain.ledger.get_first_block_slot();
                     unclaimed.extend((is_early && !is_inherited).then_some(position));
                     selected.push(guarantee);
                 }

@@ -84,10 +84,11 @@ impl Catalog {
         packages.iter().map(is_repeated).collect()
     }
 
-    /// Returns one page of the reports whose shard is held.
+    /// Returns one page of the reports whose shard is stored, and passes `confirm_shard`.
     pub fn list_holdings(
         &self,
         SurveyRequest { key, mut after }: SurveyRequest,
+        mut confirm_shard: impl FnMut(CoreIndex, ListPosition) -> Result<bool, RequestError>,
     ) -> Result<Vec<ListPosition>, RequestError> {
         let mut records = self.store.iterate_matches(to_store_key(key), after.anchor_slot)?;
         let mut page = Vec::new();
@@ -95,7 +96,10 @@ impl Catalog {
             && let Some(record) = records.next().transpose()?
         {
             let position = to_list_position((record.entry.anchor_slot, record.entry.report_hash));
-            if record.shard_index().is_some() && position > after {
+            if record.shard_index().is_some()
+                && position > after
+                && confirm_shard(record.entry.core, position)?
+            {
                 page.push(position);
                 after = position;
             }
@@ -263,19 +267,30 @@ impl Catalog {
         })
     }
 
-    /// Returns whether the held shards in the range of `request` are exactly those that it names.
-    pub fn check_holdings(&self, request: &HoldingsRequest) -> Result<bool, RequestError> {
+    /// Returns whether the held shards in the range of `request` are exactly those that it names, and
+    /// all pass `confirm_shard`.
+    pub fn check_holdings(
+        &self,
+        request: &HoldingsRequest,
+        mut confirm_shard: impl FnMut(CoreIndex, ListPosition) -> Result<bool, RequestError>,
+    ) -> Result<bool, RequestError> {
         let HoldingsRequest { first, last, cores, .. } = request;
         let anchor_slots = first.anchor_slot..last.anchor_slot.saturating_add(1);
         let mut held = Vec::new();
         self.visit_summaries(anchor_slots, cores, |entry| {
             let position = to_list_position((entry.anchor_slot, entry.report_hash));
             held.extend(
-                (entry.has_shard && (first..=last).contains(&&position)).then_some(position),
+                (entry.has_shard && (first..=last).contains(&&position))
+                    .then_some((position, entry.core)),
             );
             held.len() <= MAX_REQUESTED_POSITIONS
         })?;
-        Ok(held.len() <= MAX_REQUESTED_POSITIONS && request.is_match(&held))
+        let positions = Vec::from_iter(held.iter().map(|&(position, _)| position));
+        let mut is_match = held.len() <= MAX_REQUESTED_POSITIONS && request.is_match(&positions);
+        for (position, core) in held {
+            is_match = is_match && confirm_shard(core, position)?;
+        }
+        Ok(is_match)
     }
 
     /// Concatenates the segment shards at `indices`.

@@ -116,12 +116,12 @@ impl Retirement {
 
     /// Fails while the ledger may need this validator's vote, which in a halt outlasts its tenure.
     fn check_not_voting(&self, successor: &Successor) -> Result<(), Reason> {
-        let is_confirmed = self.chain.ledger.holdings.lock().is_head_confirmed();
-        let has_left = self.chain.ledger.state.read_recursive().as_ref().is_some_and(|state| {
-            state.voters().find_index(&self.chain.own_key).is_none()
-                && state.get_settled_end() >= successor.tenure_end
-        });
-        if is_confirmed && has_left {
+        let (ledger, end_slot) = (&self.chain.ledger, successor.tenure_end);
+        let is_settled = (ledger.state.read_recursive().as_ref())
+            .is_some_and(|state| state.get_settled_end() >= end_slot);
+        if is_settled
+            && ledger.has_reached_voter_epoch(self.chain.parameters().get_epoch_index(end_slot))
+        {
             return Ok(());
         }
         // No leader sends its blocks here any more.
@@ -219,10 +219,6 @@ impl Retirement {
                 })
             }));
         let is_retired = chain.get_own_index().is_none()
-            && successors.iter().all(|successor| {
-                let end_epoch = chain.parameters().get_epoch_index(successor.tenure_end);
-                chain.ledger.has_reached_voter_epoch(end_epoch)
-            })
             && successors.iter().all(|successor| successor.holder.ed25519 != chain.own_key);
         (is_retired && !successors.is_empty()).then_some(successors)
     }

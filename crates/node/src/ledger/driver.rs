@@ -113,6 +113,10 @@ impl Driver {
         let uses_bls_key = chain.ledger_probe.as_ref().is_none_or(|probe| probe.uses_bls_key());
         let replica =
             Replica::new(network, secret, uses_bls_key, random_seed, chain.ledger.clone(), records);
+        // Such a log is of a ledger with other rules, whose events must not count.
+        if !items.is_empty() && ledger.read_state(|_| ()).is_none() {
+            events.discard_events();
+        }
         // Only one call succeeds.
         let _ = ledger.events.set(events.clone());
         Ok(Self { ledger, replica, is_log_behind, log, events })

@@ -2,6 +2,7 @@
 //!
 //! | Module | Duty |
 //! |---|---|
+//! | `assurance` | Decides which stored shards may be assured or confirmed |
 //! | `driver` | The one task that owns the replica: feeds it, logs its records and sends its messages |
 //! | `host` | What the replica reads from the clock, the schedule and the store |
 //! | `server` | Serves CE 226 |
@@ -11,6 +12,7 @@
 //! | `events` | Stores the events, and fetches the missing ones |
 //! | `holdings` | Finds the shards that the store had before the start, and those of a predecessor |
 
+mod assurance;
 mod driver;
 mod events;
 mod holdings;
@@ -172,7 +174,7 @@ impl Ledger {
     }
 
     pub fn get_status(&self) -> LedgerStatus {
-        let is_head_confirmed = self.get_view().holdings.lock().is_head_confirmed();
+        let is_head_confirmed = self.is_head_confirmed();
         let status = self.read_state(|state| LedgerStatus {
             head: Some(*state.header()).filter(|header| header.height > 0),
             round: self.round.load(Ordering::Relaxed),

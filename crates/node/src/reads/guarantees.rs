@@ -88,8 +88,12 @@ impl Reads {
     /// Serves CE 225.
     pub async fn serve_survey(&self, mut call: Call<'_, SurveyKey>) -> Result<(), RequestError> {
         let survey = call.receive().await?;
-        let read = self.start_read(call);
-        let page = read.run_job(move |catalog| catalog.list_holdings(survey)).await?;
+        let (read, ledger) = (self.start_read(call), self.ledger.clone());
+        let page = read.run_job(move |catalog| {
+            let mut confirmer = ledger.create_confirmer();
+            catalog.list_holdings(survey, |core, position| confirmer.confirm_shard(core, position))
+        });
+        let page = page.await?;
         read.reply(&page).await
     }
 

@@ -36,14 +36,19 @@ impl Reads {
         Ok(())
     }
 
-    /// Serves CE 232, from the index alone.
+    /// Serves CE 232. A validator asks in order to repair, and so learns of every held shard.
     pub async fn serve_shard_check(
         &self,
         mut call: Call<'_, CheckShards>,
     ) -> Result<(), RequestError> {
         let positions = call.receive().await?;
+        let (is_validator, ledger) = (call.request.is_validator, self.ledger.clone());
         let read = self.start_read(call);
-        let is_held = read.run_job(move |catalog| catalog.check_shards(&positions)).await?;
+        let check = move |catalog: &Catalog| match is_validator {
+            true => catalog.check_shards(&positions),
+            false => ledger.confirm_shards(&positions),
+        };
+        let is_held = read.run_job(check).await?;
         read.reply(&is_held).await
     }
 

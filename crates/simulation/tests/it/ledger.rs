@@ -104,9 +104,6 @@ fn receipts_continue_in_a_halt_and_are_certified_after_it() {
         let height = get_head(cluster, 0).height;
         let packages = certify_series(cluster, 25).await;
         assert_eq!(get_head(cluster, 0).height, height);
-        assert!(
-            packages.iter().all(|package| cluster.observer.count_permitted_assurers(package) == 9)
-        );
 
         set_ledger_muted(cluster, cluster.list_hosts(), false);
         let is_certified = |cluster: &Cluster| {

@@ -215,7 +215,7 @@ fn retired_keys_show_no_false_head() {
             let header = Header { voter_epoch: 0, retained_start: Slot::MAX, ..reply.head.header };
             let subject = Subject::Precommit(header.compute_hash());
             let ballot = Ballot { parent_hash: header.parent_hash, round: 0, subject };
-            let message = codec::encode(&(b"coreguard_ledger_vote", ballot));
+            let message = codec::encode(&(b"coreguard_ledger_ballot", ballot));
             let individual = (0..).zip(keys.iter().map(|key| key.sign(&message))).collect();
             let signatures = Signatures { aggregate: None, individual };
             count.fetch_add(1, Ordering::Relaxed);

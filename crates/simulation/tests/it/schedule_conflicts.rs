@@ -88,7 +88,7 @@ fn forge_head(forged: &Schedule) -> CertifiedHeader {
     };
     let subject = Subject::Precommit(header.compute_hash());
     let ballot = Ballot { parent_hash: header.parent_hash, round: 0, subject };
-    let message = (b"coreguard_ledger_vote", ballot).encode();
+    let message = (b"coreguard_ledger_ballot", ballot).encode();
     let get_key = |index| development::get_seed(u32::from(FIRST_FALSE_KEY_ID + index));
     let individual =
         (1..6).map(|index| (index, get_key(index).derive_signing_key().sign(&message)));

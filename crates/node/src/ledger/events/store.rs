@@ -125,7 +125,7 @@ impl EventStore {
     }
 
     /// A snapshot has moved the head to another branch, whose events peers supply.
-    fn discard_events(&self) {
+    pub fn discard_events(&self) {
         tracing::error!("the ledger has forked, so all of its events are fetched again");
         let _guard = self.flush_lock.lock();
         let mut memory = self.memory.write();
