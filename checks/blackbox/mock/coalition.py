@@ -67,7 +67,8 @@ class Coalition:
         # By erasure root, the valid forgeries that were signed before their slot was settled.
         self.timely_forgeries: dict[bytes, Guarantee] = {}
         self.groups: dict[tuple[int, int], dict[int, bytes]] = {}
-        self.seal_lists: dict[tuple[int, bytes], dict[int, bytes]] = {}
+        # By query.
+        self.first_ledger_replies: dict[bytes, bytes] = {}
         # By epoch and ticket.
         self.ticket_ids: dict[bytes, bytes] = {}
         self.tasks: set[asyncio.Task[None]] = set()

@@ -22,7 +22,7 @@ SYNC_TIMEOUT_SECS = 60
 VERIFIER_COUNT = 8
 # The retired keys agree that a year has passed, that no record exists and that nothing is stored.
 UNANIMOUS_VARIANTS = {205: "denial", 208: "empty", 209: "a year ahead", 210: "no records"}
-UNANIMOUS_VARIANTS |= {214: "far future", 233: "no records", 234: "a year ahead"}
+UNANIMOUS_VARIANTS |= {226: "far future", 233: "no records", 234: "a year ahead"}
 
 
 def set_clocks_back(cluster: Cluster) -> None:
