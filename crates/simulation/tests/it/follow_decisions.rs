@@ -11,12 +11,11 @@ use coreguard_protocol::{
     hex::to_hex,
     messages::{GuaranteeKey, ListPosition, kind},
 };
-use coreguard_simulation::{Cluster, ClusterConfig, HostIndex, TestPackage};
+use coreguard_simulation::{Cluster, ClusterConfig, TestPackage, get_peer};
 use tokio::time::timeout;
 
 use crate::{
     follow::{collect_hashes, create_cursor, resume_from, sort_hashes},
-    outcomes::fill_disks,
     support::*,
 };
 
@@ -30,19 +29,30 @@ fn start_follower(cluster: &mut Cluster) -> Follower {
     resume_from(cluster, &create_cursor(cluster, None))
 }
 
-/// Returns a package whose slot has closed while only its running guarantors could store their shards.
-/// The other disks stay full.
+/// Returns a package whose slot has closed while only its running guarantors have their shards. The
+/// others get none until [`end_faults`].
 async fn create_pending_package(cluster: &mut Cluster) -> Arc<TestPackage> {
-    let package = prepare_small(cluster, 0);
-    fill_disks(cluster, list_non_guarantors(cluster, 0));
+    const SHARD_LEN: usize = 50_000;
+    let work = build_work(cluster, 2 * SHARD_LEN);
+    let package = cluster.prepare(0, work);
+    let mut lacking_hosts = list_non_guarantors(cluster, 0);
+    lacking_hosts
+        .extend(cluster.list_hosts().filter(|h| !cluster.list_running_hosts().contains(h)));
+    for host in &cluster.hosts {
+        let peers = Vec::from_iter(lacking_hosts.iter().map(|&host| get_peer(host).id));
+        host.behavior.lock().rewrite = Some(Box::new(move |context, message| {
+            let is_shard = context.kind != kind::LEDGER && message.len() >= SHARD_LEN / 5;
+            (!is_shard || !peers.contains(&context.peer)).then_some(message)
+        }));
+    }
     let options = SubmitOptions { timeout: Duration::from_secs(6), ..Default::default() };
     cluster.create_client().submit(&package.signed, options).await.unwrap_err();
     cluster.wait_slots(24).await;
     package
 }
 
-fn free_disks(cluster: &Cluster) {
-    cluster.hosts.iter().for_each(|host| host.disk.set_fault(None));
+fn end_faults(cluster: &Cluster) {
+    cluster.hosts.iter().for_each(|host| host.behavior.lock().rewrite = None);
 }
 
 async fn list_packages(cluster: &mut Cluster) -> Vec<(WorkPackageHash, Option<bool>)> {
@@ -73,7 +83,7 @@ fn pending_package_is_returned_once_repair_has_certified_it() {
         assert_eq!(list_packages(cluster).await, [(package.hash(), None)]);
 
         let mut resumed = resume_from(cluster, follower.cursor());
-        free_disks(cluster);
+        end_faults(cluster);
         assert_eq!(collect_hashes(cluster, &mut follower, 40).await, [package.hash()]);
         assert_eq!(collect_hashes(cluster, &mut resumed, 5).await, [package.hash()]);
         assert_eq!(list_packages(cluster).await, [(package.hash(), Some(true))]);
@@ -86,7 +96,7 @@ fn package_that_expires_while_pending_is_an_error() {
         create_pending_package(cluster).await;
         let follower = start_follower(cluster);
         let next_cursor = expect_expiry(cluster, follower, 50).await;
-        free_disks(cluster);
+        end_faults(cluster);
         let package = certify_small(cluster, 0).await;
         let mut follower = resume_from(cluster, &next_cursor);
         assert_eq!(collect_hashes(cluster, &mut follower, 5).await, [package.hash()]);
@@ -99,7 +109,7 @@ fn package_that_is_certified_and_expires_during_a_pause_is_an_error() {
         let package = create_pending_package(cluster).await;
         let mut follower = start_follower(cluster);
         assert_eq!(collect_hashes(cluster, &mut follower, 55).await, []);
-        free_disks(cluster);
+        end_faults(cluster);
         let expiry_slot = cluster.parameters().get_expiry_slot(package.signed.anchor_slot);
         cluster.wait_for_slot(expiry_slot + 2).await;
         assert!(cluster.observer.is_certified(&package));
@@ -121,7 +131,6 @@ fn cursor_loses_a_pending_package_once_it_is_dropped_even_if_that_expires_during
 
         // Its denial is the fourth of six.
         cluster.restart([stopped_host]).await;
-        fill_disks(cluster, [stopped_host]);
         assert_eq!(collect_hashes(cluster, &mut follower, 20).await, []);
         assert_eq!(follower.cursor().to_string().len(), initial_len);
         assert_eq!(list_packages(cluster).await, []);
@@ -162,8 +171,8 @@ fn cursor_of_an_earlier_release_neither_skips_nor_repeats_a_package() {
 }
 
 /// Halts the ledger, which still answers clients if `is_readable`, and otherwise seems not to exist.
-fn halt_ledger(cluster: &Cluster, hosts: impl IntoIterator<Item = HostIndex>, is_readable: bool) {
-    for host in hosts {
+fn halt_ledger(cluster: &Cluster, is_readable: bool) {
+    for host in cluster.list_hosts() {
         cluster.get_host(host).behavior.lock().rewrite =
             Some(Box::new(move |context, message| match (context.kind, context.is_initiator) {
                 (kind::LEDGER, true) => None,
@@ -179,7 +188,7 @@ fn followers_and_listings_continue_in_order_while_no_slot_closes() {
         run_with(create_config(1_000), async move |cluster| {
             let mut packages = certify_series(cluster, 2).await;
             cluster.wait_slots(20).await;
-            halt_ledger(cluster, cluster.list_hosts(), is_readable);
+            halt_ledger(cluster, is_readable);
             for _ in 0..3 {
                 packages.push(certify_small(cluster, 0).await);
                 cluster.wait_slots(40).await;
@@ -196,7 +205,7 @@ fn followers_and_listings_continue_in_order_while_no_slot_closes() {
             let expected = Vec::from_iter(packages.iter().map(|each| (each.hash(), Some(true))));
             assert_eq!(list_packages(cluster).await, expected);
 
-            cluster.hosts.iter().for_each(|host| host.behavior.lock().rewrite = None);
+            end_faults(cluster);
             assert_eq!(collect_hashes(cluster, &mut follower, 50).await, []);
             let initial_len = create_cursor(cluster, None).to_string().len();
             assert_eq!(follower.cursor().to_string().len(), initial_len);
