@@ -17,7 +17,14 @@ import {
   STATE_LABELS,
   setContent,
 } from "./elements.js";
-import { createHalt, createHealth, describeHead, isOutage, isSlotUnconfirmed, VERDICT_LABELS } from "./health.js";
+import {
+  createHalt,
+  createHealth,
+  describeHead,
+  isOutage,
+  isSlotUnconfirmed,
+  VERDICT_LABELS,
+} from "./health.js";
 
 const MAX_PROBLEM_COUNT = 12;
 const LOW_DISK_RATIO = 0.1;
