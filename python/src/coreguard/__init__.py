@@ -2,6 +2,7 @@
 
 from ._native import MAX_FILE_SIZE, SEGMENT_SIZE, Cursor, Journal, LedgerCursor, Network, verify_receipt
 from .builder import build_package, load_key
+from .chain import ChainSubmitter, PendingBlock
 from .client import Client
 from .errors import (
     BusyError,
@@ -43,6 +44,7 @@ __all__ = [
     "Bundle",
     "BusyError",
     "Certificate",
+    "ChainSubmitter",
     "Client",
     "ClockError",
     "CoreguardError",
@@ -64,6 +66,7 @@ __all__ = [
     "Network",
     "OutcomeUnknownError",
     "Package",
+    "PendingBlock",
     "Program",
     "Reason",
     "Receipt",

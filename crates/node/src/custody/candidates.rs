@@ -13,7 +13,7 @@ use std::{
 
 use coreguard_ledger::{Entry, Status};
 use coreguard_protocol::{
-    PeerDetails, Slot, VerifiedGuarantee,
+    PeerDetails, Reason, Slot, VerifiedGuarantee,
     messages::{GuaranteeKey, ListPosition, MAX_REQUESTED_POSITIONS},
 };
 use coreguard_request::{Decision, Fanout};
@@ -270,18 +270,25 @@ impl Synchronizer {
         let (catalog, chain) = (self.custody.catalog.clone(), self.chain.clone());
         guarantees.sort_by_key(|guarantee| !inherited.contains(&guarantee.into()));
         run_blocking(Pool::Background, move || {
-            let (parameters, mut counts) = (chain.parameters(), BTreeMap::new());
+            let (parameters, mut costs) = (chain.parameters(), BTreeMap::new());
             let (mut selected, mut unclaimed) = (Vec::new(), Vec::new());
             for guarantee in guarantees {
                 let (position, core) = (ListPosition::from(&guarantee), guarantee.core());
                 let (rotation, is_inherited) =
                     (parameters.get_rotation(guarantee.slot()), inherited.contains(&position));
-                let count = match counts.get(&(rotation.start, core)) {
-                    Some(&count) => count,
-                    None => catalog.count_group_reports(parameters, core, rotation.clone())?,
+                let stored_cost = match costs.get(&(rotation.start, core)) {
+                    Some(&cost) => cost,
+                    None => catalog.sum_group_costs(&*chain, core, rotation.clone())?,
                 };
-                counts.insert((rotation.start, core), count + 1);
-                if count < get_group_quota(&rotation) * (1 + usize::from(is_inherited)) {
+                let total_cost =
+                    stored_cost + guarantee.get_cost(&*chain).ok_or(Reason::UnknownEpoch)?;
+                let is_storable =
+                    total_cost <= get_group_quota(&rotation) * (1 + u64::from(is_inherited));
+                costs.insert(
+                    (rotation.start, core),
+                    if is_storable { total_cost } else { stored_cost },
+                );
+                if is_storable {
                     let is_early = position.anchor_slot < chain.ledger.get_first_block_slot();
                     unclaimed.extend((is_early && !is_inherited).then_some(position));
                     selected.push(guarantee);

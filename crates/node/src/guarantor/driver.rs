@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use super::{
     Handles,
-    admission::has_stored_guarantee,
+    admission::{Admission, has_stored_guarantee},
     bundle::BundleTransfer,
     compute::Computation,
     group::GroupUpdates,
@@ -36,6 +36,7 @@ pub struct Driver {
     load: Arc<LoadMonitor>,
     events: EventSender,
     supervisor: Supervisor,
+    admission: Arc<Admission>,
     distributor: Distributor,
     bundles: Arc<BundleTransfer>,
     scheduler: Arc<Scheduler>,
@@ -46,6 +47,7 @@ pub struct Driver {
 impl Driver {
     pub fn new(
         handles: &Handles,
+        admission: Arc<Admission>,
         distributor: Distributor,
         bundles: Arc<BundleTransfer>,
         scheduler: Arc<Scheduler>,
@@ -60,6 +62,7 @@ impl Driver {
             load: handles.load.clone(),
             events: handles.events.clone(),
             supervisor: handles.supervisor.clone(),
+            admission,
             distributor,
             bundles,
             scheduler,
@@ -140,10 +143,27 @@ impl Driver {
         };
         reservation.finish();
         let shards: Arc<EncodedPackage> = Arc::new(shards);
+        self.admission.settle_cost(job, &report)?;
         let report_hash = report.hash();
-        let signed = self.sign_report(job, report_hash).await?;
         let expiry_slot = self.chain.parameters().get_expiry_slot(job.package.anchor_slot());
         self.custody.cache.insert(bundle.encoded().clone(), exports, &shards, expiry_slot);
+        job.update(|state| state.handle_exports(report.package_spec.exports_root));
+
+        let wait_for_eviction = async || {
+            reservation.wait_until_evicted().await;
+            self.overload.record_cancellation(job.core);
+            RequestError::from(Reason::NoCosigner.retry_after(self.chain.timing.slot))
+        };
+        let parents = self.bundles.verify_parents(job, bundle.mappings());
+        tokio::select! {
+            biased;
+            result = timeout_at(job.release_deadline, parents) => {
+                result.map_err(|_| Reason::NotAssigned)??;
+            }
+            () = job.collector.wait_until_settled() => return Ok(()),
+            error = wait_for_eviction() => return Err(error),
+        }
+        let signed = self.sign_report(job, report_hash).await?;
 
         let guarantee_and_scatter = async {
             let guarantee = tokio::select! {
@@ -151,10 +171,7 @@ impl Driver {
                 guarantee = timeout_at(job.release_deadline, self.form_guarantee(job, report)) => {
                     guarantee.map_err(|_| Reason::NoCosigner)??
                 }
-                () = reservation.wait_until_evicted() => {
-                    self.overload.record_cancellation(job.core);
-                    return Err(Reason::NoCosigner.retry_after(self.chain.timing.slot).into());
-                }
+                error = wait_for_eviction() => return Err(error),
                 never = self.distributor.take_over_early(&mut scatter_task, &shards) => match never {},
                 never = self.bundles.repeat_shares(job, &bundle, &self.load) => match never {},
             };
