@@ -1,5 +1,7 @@
 //! The node's behaviour, seen from outside. All tests but `threads` run in virtual time.
 
+#![recursion_limit = "256"]
+
 mod addresses;
 mod audits;
 mod authority;
