@@ -18,11 +18,6 @@ pub const MAX_AGGREGATED_STATEMENTS: usize = 5;
 /// The most schedule records in a block.
 pub const MAX_BLOCK_RECORDS: usize = 8;
 
-/// Returns the age of the head from which the ledger counts as halted. It outlasts several failed rounds.
-pub fn get_halt_timeout(block_interval: Duration) -> Duration {
-    Duration::from_secs(20) + 3 * block_interval
-}
-
 /// What voters sign. Every field has a fixed length.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Encode, Decode)]
 pub struct Header {

@@ -9,6 +9,7 @@
 //! | [`Snapshot`] | A whole state, and its verification |
 //! | [`CoreHistory`] | Queries and proofs of one core's events |
 
+mod authority_block;
 mod block;
 mod bls;
 mod collector;
@@ -28,9 +29,10 @@ mod tree;
 mod vote;
 mod voters;
 
+pub use authority_block::{AuthorityUpdate, VoterLock};
 pub use block::{
     Block, BlockError, Body, CertifiedBlock, Header, MAX_AGGREGATED_STATEMENTS, MAX_BLOCK_RECORDS,
-    MAX_LISTED_ENTRIES, MAX_STATEMENTS_LEN, Origin, Position, get_halt_timeout,
+    MAX_LISTED_ENTRIES, MAX_STATEMENTS_LEN, Origin, Position,
 };
 pub use compact::CompactBlock;
 pub use entry::{Entry, Status};

@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use coreguard_ledger::get_halt_timeout;
+use coreguard_ledger::Header;
 use coreguard_protocol::{
     ChainView, EpochIndex, Public, Roster, Schedule, ValIndex, Validator, codec,
 };
@@ -221,7 +221,7 @@ impl Client {
 
     pub(super) fn get_halt_timeout(&self) -> Duration {
         let epoch = self.schedule.get_latest_epoch(self.get_current_epoch_index());
-        get_halt_timeout(epoch.roster().get_block_interval())
+        Header::get_halt_timeout(epoch.roster().get_block_interval())
     }
 
     /// Returns whether a sample of `answers` shows no recent head, as before the first block.

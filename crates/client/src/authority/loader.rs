@@ -61,6 +61,7 @@ pub(super) struct Loader<'a> {
     saved_roster: Arc<Roster>,
     /// Whether the schedule has the records of a quorum. Until then, its last roster may be old.
     is_schedule_fetched: bool,
+    needs_quorum: bool,
     /// The text that was last loaded, and the epoch in which its names were resolved.
     loaded_version: Option<(String, u32)>,
     /// The contents of a `path` that is not a regular file. A second read of a pipe is empty, or blocks.
@@ -82,9 +83,15 @@ impl<'a> Loader<'a> {
             resolver,
             saved_roster,
             is_schedule_fetched: false,
+            needs_quorum: true,
             loaded_version: None,
             piped_text: None,
         }
+    }
+
+    /// Accepts the final records of any validators that answer.
+    pub fn without_quorum(self) -> Self {
+        Self { needs_quorum: false, ..self }
     }
 
     /// Loads the file whenever it changes, and once per epoch for its DNS names.
@@ -141,7 +148,9 @@ impl<'a> Loader<'a> {
             let mut roster = self.client.schedule.get_last_record().roster;
             state.copy_resolved(&lookups, &mut Arc::make_mut(&mut roster).validators);
             let answers = self.client.pull_from_all(&[&roster, &self.saved_roster]).await;
-            quorum_check = check_quorum(&self.client, count_indices(&answers));
+            if self.needs_quorum {
+                quorum_check = check_quorum(&self.client, count_indices(&answers));
+            }
             self.is_schedule_fetched = quorum_check.is_ok();
         }
         match Target::build(self.path, text, state, lookups, &self.client.schedule, self.own_key) {

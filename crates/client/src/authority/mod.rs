@@ -10,6 +10,7 @@ mod loader;
 mod plan;
 mod preview;
 mod records_file;
+mod recovery;
 mod removals;
 mod replacements;
 mod resolver;
@@ -36,6 +37,7 @@ use loader::{LoadedState, Loader};
 pub use plan::Planner;
 pub use preview::Change;
 use records_file::RecordsFile;
+pub use recovery::RecoveryError;
 pub use removals::{Removals, UNLIMITED};
 use replacements::{Holders, list_replaced};
 pub use target::{Target, prove_possession};
@@ -90,6 +92,8 @@ pub enum AuthorityError {
          started; further records and all replacements wait for it"
     )]
     NotFinal(EpochIndex),
+    #[error(transparent)]
+    Recovery(#[from] RecoveryError),
     #[error(transparent)]
     Schedule(#[from] ScheduleError),
 }

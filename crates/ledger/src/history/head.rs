@@ -98,6 +98,11 @@ impl Header {
 
     /// Returns whether a ledger with this head counts as halted at `now`.
     pub fn is_halted(&self, now: Duration, block_interval: Duration) -> bool {
-        self.get_age(now) > block_interval * HALT_INTERVAL_COUNT + HALT_MARGIN
+        self.get_age(now) > Self::get_halt_timeout(block_interval)
+    }
+
+    /// Returns the age of a head from which the ledger counts as halted.
+    pub fn get_halt_timeout(block_interval: Duration) -> Duration {
+        block_interval * HALT_INTERVAL_COUNT + HALT_MARGIN
     }
 }

@@ -9,8 +9,8 @@ use coreguard_protocol::{
 use parking_lot::{Mutex, RwLock};
 
 use crate::{
-    Certificate, CertifiedBlock, Entry, Envelope, Event, EventRange, EventTrees, Holdings, Origin,
-    Permission, Snapshot, State, Voters,
+    AuthorityUpdate, Certificate, CertifiedBlock, Entry, Envelope, Event, EventRange, EventTrees,
+    Holdings, Origin, Permission, Snapshot, State, Voters,
 };
 
 /// The validator around a [`Replica`](crate::Replica).
@@ -88,6 +88,8 @@ pub enum Record {
     Origin(Box<Origin>),
     /// The state at a later height.
     Snapshot(Box<Snapshot>),
+    /// The state after an authority block.
+    Authority(Arc<AuthorityUpdate>),
     /// The validator has entered the round of these round changes.
     Round(Box<Certificate>),
     /// It has decided its prevote of that round.

@@ -93,7 +93,11 @@ impl Voter {
                     );
                     voter.lock = Some(lock);
                 }
-                Record::Origin(_) | Record::Snapshot(_) | Record::Final(_) | Record::Events(_) => {}
+                Record::Origin(_)
+                | Record::Snapshot(_)
+                | Record::Authority(_)
+                | Record::Final(_)
+                | Record::Events(_) => {}
             }
         }
         voter.start_round(context);

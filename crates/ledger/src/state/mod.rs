@@ -9,7 +9,7 @@ mod transition;
 use std::{ops::RangeBounds, sync::Arc, time::Duration};
 
 use coreguard_protocol::{
-    CoreIndex, EpochIndex, Hash, Network, Parameters, ScheduleRecord, SignedRecord, Slot,
+    CoreIndex, EpochIndex, Hash, Network, Parameters, Public, ScheduleRecord, SignedRecord, Slot,
 };
 
 use self::{
@@ -155,6 +155,11 @@ impl State {
     /// Returns the epoch after the last final record.
     pub fn get_schedule_end_epoch(&self) -> EpochIndex {
         self.overview.schedule.get_end_epoch()
+    }
+
+    /// Returns the key that signs the next schedule record.
+    pub fn get_authority(&self) -> Public {
+        self.overview.schedule.get_authority()
     }
 
     /// Returns the slot of the head's time.

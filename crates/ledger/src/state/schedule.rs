@@ -58,6 +58,10 @@ impl ScheduleWindow {
         (self.base_hash, self.authority)
     }
 
+    pub fn get_authority(&self) -> Public {
+        self.authority
+    }
+
     pub fn get_end_epoch(&self) -> EpochIndex {
         self.get_last().0.epochs().end
     }

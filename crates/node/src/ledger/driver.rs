@@ -8,8 +8,9 @@ use std::{
 
 use bytes::Bytes;
 use coreguard_ledger::{
-    BlockError, Effects, FinalBlock, Host, MAX_REQUEST_LEN, Message, Recipient, Record, Replica,
-    Request, Snapshot, State, Update, VoterSecret,
+    AuthorityUpdate, BlockError, CertifiedBlock, Effects, FinalBlock, Header, Host,
+    MAX_REQUEST_LEN, Message, Recipient, Record, Replica, Request, State, Update, VoterLock,
+    VoterSecret,
 };
 use coreguard_network::{PeerDetails, TrafficClass};
 use coreguard_protocol::{ChainView, Public, Validator, codec, messages::kind};
@@ -45,7 +46,9 @@ pub enum Command {
     /// An encoded [`Request::Deliver`] from a validator. The sender is dropped once it is handled.
     Deliver(Public, Bytes, oneshot::Sender<()>),
     Import(Update, oneshot::Sender<Result<(), BlockError>>),
-    CreateSnapshot(oneshot::Sender<Option<Snapshot>>),
+    CreateSnapshot(oneshot::Sender<Option<Update>>),
+    GetLock(oneshot::Sender<VoterLock>),
+    PrepareAuthorityUpdate(Vec<Arc<CertifiedBlock>>, oneshot::Sender<Option<AuthorityUpdate>>),
     /// Something that the replica reads has changed.
     Wake,
 }
@@ -173,6 +176,11 @@ impl Driver {
                 probe.observe_block(&block);
             }
             let mut recent_blocks = ledger.recent_blocks.lock();
+            // Only an `AuthorityUpdate` proves such a block.
+            if block.block.is_authority_block() {
+                recent_blocks.clear();
+                continue;
+            }
             let parent_hash = block.block.block.header.parent_hash;
             if recent_blocks
                 .back()
@@ -200,12 +208,20 @@ impl Driver {
                 }
             }
             Command::Import(update, reply) => _ = reply.send(self.import_update(update)),
-            Command::CreateSnapshot(reply) => _ = reply.send(self.replica.create_snapshot()),
+            Command::CreateSnapshot(reply) => _ = reply.send(self.replica.create_state_update()),
+            Command::GetLock(reply) => _ = reply.send(self.replica.get_lock()),
+            Command::PrepareAuthorityUpdate(blocks, reply) => {
+                _ = reply.send(self.replica.prepare_authority_update(blocks));
+            }
             Command::Wake => {}
         }
     }
 
     fn import_update(&mut self, update: Update) -> Result<(), BlockError> {
+        let get_roster = |header: &Header| {
+            let epoch = self.ledger.handles.peers.chain.get_epoch(header.voter_epoch);
+            Ok(epoch.ok_or(BlockError::UnknownVoters)?.roster().clone())
+        };
         match update {
             Update::Blocks(blocks) => {
                 // The rounds may have advanced the head since the request.
@@ -215,9 +231,12 @@ impl Driver {
                 later.try_for_each(|block| self.replica.import_block(block))
             }
             Update::Snapshot(snapshot) => {
-                let epoch = self.ledger.handles.peers.chain.get_epoch(snapshot.header.voter_epoch);
-                let roster = epoch.ok_or(BlockError::UnknownVoters)?.roster().clone();
+                let roster = get_roster(&snapshot.header)?;
                 self.replica.import_snapshot(*snapshot, roster)
+            }
+            Update::Authority(update) => {
+                let roster = get_roster(&update.snapshot.header)?;
+                self.replica.import_authority_update(update, roster)
             }
         }
     }

@@ -9,12 +9,16 @@
 //! | `reads` | Serves the head and proofs of events to any client |
 //! | `replies` | Builds its blocks, snapshots and inherited entries |
 //! | `sync` | Confirms the head after a start, and fetches blocks and snapshots |
+//! | `authority` | Takes the blocks with which the authority ends a permanent halt |
+//! | `forks` | Reports a conflicting block |
 //! | `events` | Stores the events, and fetches the missing ones |
 //! | `holdings` | Finds the shards that the store had before the start, and those of a predecessor |
 
 mod assurance;
+mod authority;
 mod driver;
 mod events;
+mod forks;
 mod holdings;
 mod host;
 mod reads;
@@ -31,8 +35,8 @@ use std::{
 };
 
 use coreguard_ledger::{
-    CertifiedBlock, Header, MAX_REPLY_LEN, MAX_REQUEST_LEN, Position, Request, Round, State, View,
-    VoterSecret,
+    CertifiedBlock, Header, Height, MAX_REPLY_LEN, MAX_REQUEST_LEN, Position, Request, Round,
+    State, View, VoterSecret,
 };
 use coreguard_network::{PeerDetails, TrafficClass};
 use coreguard_protocol::{
@@ -88,6 +92,8 @@ pub struct LedgerStatus {
     pub pending_count: usize,
     /// The events that were still to be fetched from peers at the last count, about a slot ago.
     pub missing_event_count: u64,
+    /// The height at which a quorum has last been seen to sign another block, since the start.
+    pub conflict_height: Option<Height>,
 }
 
 /// What the ledger uses of the rest of the validator.
@@ -112,6 +118,8 @@ pub struct Ledger {
     round: AtomicU32,
     /// The validators of the retained slots. One that has left the mesh needs a head before it stops.
     retained_keys: Mutex<BTreeSet<Public>>,
+    /// Zero until a conflict is seen.
+    conflict_height: AtomicU64,
     /// The validators that have claimed a later head, and what wakes the tasks that fetch it.
     sync_peers: Mutex<BTreeSet<Public>>,
     sync_signal: Notify,
@@ -143,6 +151,7 @@ impl Ledger {
             durable_position: watch::Sender::default(),
             round: AtomicU32::default(),
             retained_keys: Mutex::default(),
+            conflict_height: AtomicU64::default(),
             sync_peers: Mutex::default(),
             sync_signal: Notify::new(),
             deliveries: PeerTurns::default(),
@@ -160,6 +169,7 @@ impl Ledger {
         supervisor.spawn_service("ledger sync", this.clone().synchronize());
         supervisor.spawn_service("ledger holdings", this.clone().maintain_holdings());
         supervisor.spawn_service("ledger events", this.clone().maintain_events());
+        supervisor.spawn_service("ledger forks", this.clone().watch_for_forks());
         supervisor.spawn_service("ledger offers", this.clone().follow_offers());
         this
     }
@@ -178,6 +188,8 @@ impl Ledger {
         let status = self.read_state(|state| LedgerStatus {
             head: Some(*state.header()).filter(|header| header.height > 0),
             round: self.round.load(Ordering::Relaxed),
+            conflict_height: Some(self.conflict_height.load(Ordering::Relaxed))
+                .filter(|&height| height > 0),
             is_head_confirmed,
             entry_count: state.count_entries(),
             pending_count: state.count_pending_entries(),

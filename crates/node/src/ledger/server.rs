@@ -24,6 +24,10 @@ impl Ledger {
             && self.find_peer(&peer.0).is_none();
         stream.sender.set_class(TrafficClass::Reads);
         let mut call = Call::<Query>::new(stream);
+        if peer.0 == self.handles.peers.chain.schedule.get_authority() && is_client {
+            let request = call.receive_limited(MAX_REQUEST_LEN).await?;
+            return call.reply(&self.answer_authority(peer, request).await?).await;
+        }
         let max_len = if is_client { MAX_SMALL_MESSAGE_LEN } else { MAX_REQUEST_LEN };
         let request = call.receive_limited(max_len).await?;
         // Only a message of the rounds is long, and the driver decodes that.
@@ -43,6 +47,7 @@ impl Ledger {
                 call.reply(&reply?).await
             }
             _ if is_client => Err(Reason::Forbidden.into()),
+            Some(Request::GetLock | Request::Recover(_)) => Err(Reason::Forbidden.into()),
             Some(Request::Deliver(_)) | None => {
                 let deliver =
                     async || self.run_command(|done| Command::Deliver(peer.0, request, done)).await;
@@ -53,7 +58,16 @@ impl Ledger {
             }
             Some(Request::GetHead) => call.reply(&codec::encode(&self.get_position())).await,
             Some(Request::GetUpdate(position, hash)) => {
-                self.serve_query(call, self.encode_update(position, hash)).await
+                let reply = async {
+                    // The peer leaves its branch once it has the reply.
+                    if self.has_other_block(position.height, &hash)
+                        && let Some(peer) = self.find_peer(&peer.0)
+                    {
+                        self.check_peer_head(&peer).await;
+                    }
+                    self.encode_update(position, hash).await
+                };
+                self.serve_query(call, reply).await
             }
             Some(Request::GetInherited(term_start)) => {
                 let reply = self.encode_inherited(peer.0, term_start);

@@ -80,6 +80,9 @@ impl Ledger {
         let (position, hash) = head.unwrap_or_default();
         let update: Update =
             self.query_peer(peer, &Request::GetUpdate(position, hash), MAX_REPLY_LEN).await?;
+        if let Update::Authority(update) = &update {
+            self.confirm_halt(update).await?;
+        }
         self.run_command(|reply| Command::Import(update, reply)).await?.map_err(|error| {
             tracing::debug!(peer = %peer.id, %error, "a peer sent an invalid block or snapshot");
             Reason::Malformed.into()
@@ -143,7 +146,7 @@ impl Ledger {
     }
 
     /// A validator of release 0.3.0 has no head.
-    async fn poll_head(&self, peer: PeerDetails) -> Option<(Public, Position)> {
+    pub(super) async fn poll_head(&self, peer: PeerDetails) -> Option<(Public, Position)> {
         match self.query_peer(&peer, &Request::GetHead, MAX_SMALL_MESSAGE_LEN).await {
             Err(RequestError(refusal)) if refusal.reason == Reason::Unsupported => {
                 Some(Position::default())

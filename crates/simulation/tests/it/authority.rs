@@ -45,17 +45,19 @@ const UNUSED_HOST: HostIndex = 1_800;
 const HORIZON_EPOCHS: NonZeroU32 = NonZeroU32::new(2).unwrap();
 
 /// The authority's inputs, which outlive its processes.
-struct Operator {
-    state: DesiredState,
-    planner: Planner,
+pub struct Operator {
+    pub state: DesiredState,
+    pub planner: Planner,
     clock_offset: Duration,
     clock_lag: Duration,
     ignores_incomplete_successors: bool,
+    /// Only `network recover` does.
+    pub uses_key_for_connections: bool,
     directory: TempDir,
 }
 
 /// Runs `scenario` on six validators whose schedule is due for a record.
-fn run_with_operator(scenario: impl AsyncFnOnce(&mut Cluster, Operator)) {
+pub fn run_with_operator(scenario: impl AsyncFnOnce(&mut Cluster, Operator)) {
     run_with_validators(6, scenario);
 }
 
@@ -80,6 +82,7 @@ fn run_with_config(config: ClusterConfig, scenario: impl AsyncFnOnce(&mut Cluste
             clock_offset: Duration::ZERO,
             clock_lag: Duration::ZERO,
             ignores_incomplete_successors: false,
+            uses_key_for_connections: false,
             directory: TempDir::new().unwrap(),
         };
         scenario(cluster, operator).await;
@@ -96,24 +99,31 @@ impl Operator {
         self.state.revoked.push(BuilderAuthorizer { core: cores.remove(1), builder }.hash().0);
     }
 
+    pub fn get_records_path(&self) -> PathBuf {
+        self.directory.path().join("records")
+    }
+
     /// Returns a new client, and the paths of the records file and of the saved `state`.
-    async fn prepare_process(&self, cluster: &Cluster) -> (Client, PathBuf, PathBuf) {
+    pub async fn prepare_process(&self, cluster: &Cluster) -> (Client, PathBuf, PathBuf) {
         cluster.wait_for_slot(cluster.get_slot() + 1).await;
         let time = cluster.parameters().get_slot_start(cluster.get_slot()) + self.clock_offset;
         let schedule = Arc::new(Schedule::new(cluster.schedule.network().clone()));
         let client = Client::new(ClientConfig {
             clock: Arc::new(TokioClock::new(time - self.clock_lag)),
             seed: development::get_seed(cluster.get_slot()),
+            connection_key: self
+                .uses_key_for_connections
+                .then(|| self.planner.seed.derive_signing_key()),
             ..ClientConfig::new(schedule, cluster.network.bind(AUTHORITY_HOST, cluster.link))
         });
         let state_path = self.directory.path().join("desired-state.toml");
         fs::write(&state_path, self.state.to_toml()).unwrap();
-        (client.unwrap(), self.directory.path().join("records"), state_path)
+        (client.unwrap(), self.get_records_path(), state_path)
     }
 }
 
 /// Runs a new authority process once.
-async fn run_authority(cluster: &Cluster, operator: &Operator) -> Result<(), AuthorityError> {
+pub async fn run_authority(cluster: &Cluster, operator: &Operator) -> Result<(), AuthorityError> {
     let (client, records_path, state_path) = operator.prepare_process(cluster).await;
     let mut authority = Authority::open(client.clone(), operator.planner.clone(), records_path)?;
     if operator.ignores_incomplete_successors {
@@ -129,7 +139,7 @@ async fn wait_for_schedule_end(cluster: &Cluster) {
 }
 
 /// Starts a host with a new key, and puts it at index `validator` of `state`.
-async fn start_successor(
+pub async fn start_successor(
     cluster: &mut Cluster,
     state: &mut DesiredState,
     validator: ValIndex,
@@ -208,26 +218,6 @@ fn authority_recovers_from_two_mistyped_addresses() {
 }
 
 #[test]
-fn authority_replaces_two_validators_whose_keys_are_lost() {
-    run_with_operator(async |cluster, mut operator| {
-        let package = certify_small(cluster, 0).await;
-        cluster.wait_slots(2).await;
-        cluster.kill([0, 1]);
-        let result = run_authority(cluster, &operator).await;
-        assert!(matches!(result, Err(AuthorityError::BelowQuorum { quorum: 5, actual: 4 })));
-
-        start_successor(cluster, &mut operator.state, 0).await;
-        start_successor(cluster, &mut operator.state, 1).await;
-        wait_for_schedule_end(cluster).await;
-        run_authority(cluster, &operator).await.unwrap();
-        assert_eq!(cluster.schedule.get_last_record().roster.validators, operator.state.validators);
-        cluster.wait_slots(cluster.parameters().epoch_slots).await;
-        certify_small(cluster, 0).await;
-        check_readable(cluster, &[package]).await;
-    });
-}
-
-#[test]
 fn new_keys_alone_are_no_quorum() {
     run_with_operator(async |cluster, mut operator| {
         for validator in 0..5 {
@@ -240,7 +230,7 @@ fn new_keys_alone_are_no_quorum() {
 }
 
 /// Runs the authority once in each of the next `epoch_count` epochs.
-async fn run_authority_each_epoch(cluster: &Cluster, operator: &Operator, epoch_count: u32) {
+pub async fn run_authority_each_epoch(cluster: &Cluster, operator: &Operator, epoch_count: u32) {
     let parameters = cluster.parameters();
     for _ in 0..epoch_count {
         let next_epoch = parameters.get_epoch_index(cluster.get_slot()) + 1;
@@ -390,7 +380,7 @@ fn dry_run_predicts_the_changes_and_signs_nothing() {
 fn moved_authority_and_a_validator_that_has_its_unsent_record_do_not_split_the_schedule() {
     run_with_operator(async |cluster, mut operator| {
         save_pending_record(cluster, &operator, &operator.state);
-        let records_path = operator.directory.path().join("records");
+        let records_path = operator.get_records_path();
         let (old_file, old) = (fs::read(&records_path).unwrap(), (*cluster.schedule).clone());
         old.load_records_file(&old_file).unwrap();
         let (client, offer) = (cluster.create_client(), old.get_records(2, 1).encode());
@@ -684,20 +674,6 @@ fn address_record_of_another_ip_version_moves_no_validator() {
 }
 
 #[test]
-fn third_of_the_keys_suffices_to_replace_the_lost_ones() {
-    run_with_operator(async |cluster, mut operator| {
-        cluster.kill(0..4);
-        for validator in 0..4 {
-            start_successor(cluster, &mut operator.state, validator).await;
-        }
-        run_authority_each_epoch(cluster, &operator, 4).await;
-        assert_eq!(cluster.schedule.get_last_record().roster.validators, operator.state.validators);
-        let end_epoch = cluster.get_host(5).get_status().unwrap().sync.schedule_end_epoch;
-        assert_eq!(end_epoch, cluster.schedule.end_epoch());
-    });
-}
-
-#[test]
 fn desired_state_is_read_once_from_a_pipe() {
     run_with_operator(async |cluster, operator| {
         let (client, records_path, _) = operator.prepare_process(cluster).await;
@@ -794,7 +770,7 @@ fn save_pending_record(cluster: &Cluster, operator: &Operator, state: &DesiredSt
     let record = operator.planner.plan_record(&schedule, 0, &target).unwrap().unwrap();
     let signed = record.sign(&schedule.network().id(), &operator.planner.seed.derive_signing_key());
     schedule.extend(RecordList(vec![signed])).unwrap();
-    fs::write(operator.directory.path().join("records"), schedule.encode_records_file()).unwrap();
+    fs::write(operator.get_records_path(), schedule.encode_records_file()).unwrap();
     target
 }
 

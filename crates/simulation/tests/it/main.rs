@@ -31,6 +31,7 @@ mod late_guarantees;
 mod ledger;
 mod ledger_events;
 mod ledger_reads;
+mod ledger_recovery;
 mod outcomes;
 mod overload;
 mod peer_budgets;
