@@ -2,7 +2,6 @@
 
 use std::{collections::BTreeMap, fmt::Display, net::SocketAddr, sync::Arc};
 
-use anyhow::ensure;
 use coreguard_network::{Endpoint, EndpointConfig, Role, TrafficClass, bind_socket};
 use coreguard_protocol::{
     ChainView, EpochIndex, Network, PeerDetails, RecordList, Schedule, ScheduleRecord, Seed,
