@@ -34,6 +34,7 @@ mod late_guarantees;
 mod ledger;
 mod ledger_events;
 mod ledger_reads;
+mod ledger_recovery;
 mod outcomes;
 mod overload;
 mod parents_in_flight;
