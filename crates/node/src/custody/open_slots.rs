@@ -35,7 +35,9 @@ impl Synchronizer {
             if listed_end < recent_start {
                 let wait_end = *gap_time.get_or_insert(Instant::now())
                     + parameters.slot_duration() * LEDGER_WAIT_SLOTS;
+                let is_confirmed = self.chain.ledger.holdings.lock().is_head_confirmed();
                 if progress.get_synced_end() < recent_start
+                    && (is_ledger_current() || !is_confirmed)
                     && self.peers.count_connections().live_count >= parameters.quorum()
                     && Instant::now() < wait_end
                 {

@@ -9,7 +9,7 @@ use jam_std_common::hash_raw;
 
 use super::ListPosition;
 use crate::{
-    CoreIndex, Hash, Parameters, Slot, Statement, VerifiedGuarantee, WorkReportHash,
+    CoreIndex, Hash, Parameters, Slot, VerifiedGuarantee, WorkReportHash,
     codec::{Decode, Encode},
 };
 
@@ -110,20 +110,6 @@ pub struct SealBounds {
     pub sealed_end: Slot,
     /// It has durably excluded every unlisted report that is anchored before this slot.
     pub closed_end: Slot,
-}
-
-impl SealBounds {
-    /// Returns what the validator states about an unlisted report of `anchor_slot`.
-    pub fn get_statement(&self, parameters: &Parameters, anchor_slot: Slot) -> Statement {
-        let oldest_anchor = parameters.get_oldest_retained_anchor(self.current_slot);
-        if (oldest_anchor..self.closed_end).contains(&anchor_slot) {
-            Statement::Excluded
-        } else if anchor_slot < self.sealed_end {
-            Statement::Absent
-        } else {
-            Statement::Open
-        }
-    }
 }
 
 /// Asks for a [`Seal`].

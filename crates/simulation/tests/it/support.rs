@@ -205,15 +205,3 @@ pub async fn count_idle_tasks(cluster: &Cluster) -> usize {
     tokio::time::sleep(std::time::Duration::from_millis(20)).await;
     count_tasks().min(earlier_count)
 }
-
-/// Starts `hosts`, whose empty disks seal slots only with a quorum. Host `silent_host` completes that
-/// quorum, but tells them nothing of its history.
-pub async fn start_with_quorum(
-    cluster: &mut Cluster,
-    hosts: impl IntoIterator<Item = HostIndex>,
-    silent_host: HostIndex,
-) {
-    cluster.stall_replies(silent_host, &[kind::GET_SEAL]);
-    cluster.restart(hosts).await;
-    cluster.wait_slots(4).await;
-}

@@ -73,9 +73,7 @@ impl Target {
             kind::LIST_GUARANTEES => {
                 ListRequest { first_slot: 0, end_slot: 100, core: None, after: None }.encode()
             }
-            kind::GET_SEAL => (0..8_u32, vec![core], [0_u8; 32]).encode(),
-            kind::GET_SLOT_LISTS => (vec![core], vec![position.anchor_slot]).encode(),
-            kind::CHECK_SHARDS | kind::CHECK_CERTIFIED => position.encode(),
+            kind::CHECK_SHARDS => position.encode(),
             kind::CHECK_REPEATED_HASHES => (position.anchor_slot, package.hash()).encode(),
             kind::FIND_DELETED_EXPORTER => [0_u8; 32].encode(),
             kind::CONFIRM_HOLDINGS => (position, position, vec![core], [0_u8; 32]).encode(),

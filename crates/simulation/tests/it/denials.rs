@@ -1,4 +1,4 @@
-//! An exclusion is a decision of a validator index, and never the effect of a local fault.
+//! No local fault makes a validator deny a certified package, or assure an expired one.
 
 #![allow(clippy::unwrap_used, reason = "a panic fails the test")]
 
@@ -8,34 +8,12 @@ use coreguard_client::{SubmitError, SubmitOptions};
 use coreguard_coding::EncodedPackage;
 use coreguard_protocol::{
     codec,
-    messages::{GuaranteeKey, GuaranteeLookup, ListRequest, ListResponse, kind},
+    messages::{GuaranteeKey, GuaranteeLookup, kind},
 };
 use coreguard_simulation::{ClusterConfig, FaultyPeer, Forgery, Route};
 use coreguard_store::{Fault, FaultKind};
 
 use crate::support::*;
-
-#[test]
-fn listing_with_an_unsure_report_is_not_synced() {
-    run_with(ClusterConfig::new(1, 6), async |cluster| {
-        cluster.kill([5]);
-        let first_slot = certify_small(cluster, 0).await.signed.anchor_slot;
-        cluster.wait_slots(30).await;
-        cluster.kill([3]);
-        [0, 1].into_iter().for_each(|host| cluster.wipe_disk(host));
-        start_with_quorum(cluster, [0, 1, 5], 2).await;
-        cluster.wait_slots(20).await;
-        let client = cluster.create_client();
-        for (first_slot, is_synced) in [(first_slot + 1, true), (first_slot, false)] {
-            let end_slot = first_slot + 1;
-            let request =
-                codec::encode(&ListRequest { first_slot, end_slot, core: None, after: None });
-            let reply = exchange(client.endpoint(), 5, kind::LIST_GUARANTEES, &[&request]).await;
-            let response: ListResponse = codec::decode(&reply.unwrap()[0]).unwrap();
-            assert_eq!(response, ListResponse { is_synced, entries: Vec::new() });
-        }
-    });
-}
 
 #[test]
 fn certified_packages_are_listed_after_old_disks_return_one_at_a_time() {
@@ -115,7 +93,7 @@ fn read_errors_deny_no_certified_package() {
 }
 
 #[test]
-fn successor_assures_no_report_that_its_predecessor_has_withdrawn() {
+fn successor_assures_no_report_that_has_expired_before_its_term() {
     let mut config = ClusterConfig { epoch_count: 1, ..ClusterConfig::new(1, 6) };
     config.parameters.epoch_slots = 120;
     run_with(config, async |cluster| {
@@ -137,7 +115,7 @@ fn successor_assures_no_report_that_its_predecessor_has_withdrawn() {
         let result = cluster.create_client().submit(&package.signed, options).await;
         assert!(matches!(result, Err(SubmitError::Expired(_))), "{result:?}");
 
-        // The successor now reads fewer than two thirds of exclusions, and is offered its shard.
+        // The successor now finds the ledger halted, and is offered its shard.
         cluster.wait_for_slot(116).await;
         cluster.kill(cluster.list_hosts().find(|host| !pair.contains(host) && *host != index));
         let shards = EncodedPackage::encode(

@@ -25,7 +25,7 @@ async fn resume(
 
 /// Has a package guaranteed while only `holder_count` validators run. Returns it and the others,
 /// which start again after its distribution window.
-async fn guarantee_in_minority(
+pub async fn guarantee_in_minority(
     cluster: &mut Cluster,
     holder_count: usize,
 ) -> (Arc<TestPackage>, Vec<HostIndex>) {
@@ -74,7 +74,7 @@ fn package_gets_a_final_answer_with_each_number_of_holders() {
 }
 
 #[test]
-fn withdrawn_package_stays_expired_after_restarts_and_disk_wipes() {
+fn package_stays_expired_after_restarts_and_disk_wipes() {
     run(async |cluster| {
         let (package, others) = guarantee_in_minority(cluster, 3).await;
         assert!(matches!(resume(cluster, &package).await, Err(SubmitError::Expired(_))));
@@ -103,16 +103,50 @@ fn package_whose_guarantee_spread_without_its_shards_expires() {
     });
 }
 
+/// Six of nine deny the shard once its slot is settled, so it is too late for the signers to supply it.
 #[test]
-fn package_that_its_signers_can_still_supply_gets_a_receipt() {
+fn expired_package_gets_no_receipt_although_its_signers_can_still_supply_it() {
     run(async |cluster| {
         let package = guarantee_without_shards(cluster).await;
-        resume(cluster, &package).await.unwrap();
+        for _ in 0..2 {
+            assert!(matches!(resume(cluster, &package).await, Err(SubmitError::Expired(_))));
+            cluster.restart(list_non_guarantors(cluster, 0)).await;
+            cluster.wait_slots(20).await;
+        }
+        assert!(!cluster.observer.is_certified(&package));
     });
 }
 
 #[test]
-fn follower_has_an_abandoned_report_excluded_before_it_expires() {
+fn expired_report_stays_uncertified_after_disks_return() {
+    run_with(ClusterConfig::new(1, 6), async |cluster| {
+        let (package, group) = (prepare_small(cluster, 0), cluster.get_guarantors(0));
+        let others = list_non_guarantors(cluster, 0);
+        cluster.kill(others.clone());
+        submit_to(&cluster.create_client(), group[0], &package.signed).await.unwrap_err();
+        let disks = [group[1], group[2]].map(|host| (host, cluster.get_host(host).disk.snapshot()));
+        disks.iter().for_each(|&(host, _)| cluster.wipe_disk(host));
+        cluster.wait_slots(20).await;
+        cluster.restart([&group[1..], &others].concat()).await;
+        assert!(matches!(resume(cluster, &package).await, Err(SubmitError::Expired(_))));
+
+        for (host, disk) in disks {
+            cluster.replace_disk(host, disk);
+            cluster.restart([host]).await;
+        }
+        for host in others {
+            cluster.wait_slots(20).await;
+            cluster.wipe_disk(host);
+            cluster.restart([host]).await;
+        }
+        cluster.wait_slots(40).await;
+        assert!(matches!(resume(cluster, &package).await, Err(SubmitError::Expired(_))));
+        assert!(!cluster.observer.is_certified(&package));
+    });
+}
+
+#[test]
+fn follower_passes_an_abandoned_report_before_it_expires() {
     let mut config = ClusterConfig::new(1, 6);
     config.parameters.retention_slots = 120;
     run_with(config, async |cluster| {
@@ -126,15 +160,13 @@ fn follower_has_an_abandoned_report_excluded_before_it_expires() {
         let cursor = Cursor::new(cluster.schedule.network(), filter, 0);
         let mut follower = cluster.create_client().follow(cursor).unwrap();
         assert_eq!(collect_hashes(cluster, &mut follower, 28).await, []);
-        assert_eq!(follower.cursor().get_first_open_slot(), anchor_slot);
-        assert_eq!(collect_hashes(cluster, &mut follower, 60).await, []);
         assert!(follower.cursor().get_first_open_slot() > anchor_slot);
     });
 }
 
-/// Three of six hold the package, so its admission needs the statement of each.
+/// Three of six hold the package, of which one is down and one is replaced.
 #[test]
-fn predecessor_is_needed_while_the_admission_of_a_certified_package_depends_on_it() {
+fn predecessor_is_needed_until_its_successor_has_a_package_with_few_holders() {
     run_with(ClusterConfig { epoch_count: 3, ..ClusterConfig::new(1, 6) }, async |cluster| {
         let successor = cluster.replace_validator(2, 100);
         cluster.publish_schedule().await;
@@ -147,16 +179,13 @@ fn predecessor_is_needed_while_the_admission_of_a_certified_package_depends_on_i
         let client = cluster.create_client();
         let fetch_may_stop =
             async || client.fetch_network_status().await.unwrap().replaced_validators[0].may_stop;
-        for _ in 0..10 {
-            cluster.wait_slots(4).await;
-            assert!(!fetch_may_stop().await);
+        for _ in 0..40 {
+            assert!(!fetch_may_stop().await || cluster.has_shards(successor, from_ref(&package)));
+            cluster.wait_slots(1).await;
         }
-
-        cluster.restart([0]).await;
-        for host in [3, 4, 5, successor] {
-            wait_for_shards(cluster, host, from_ref(&package), 40).await;
-        }
-        cluster.wait_slots(20).await;
         assert!(fetch_may_stop().await);
+        for host in [3, 4, 5, successor] {
+            assert!(cluster.has_shards(host, from_ref(&package)), "host {host} lacks its shard");
+        }
     });
 }
