@@ -1,7 +1,7 @@
 //! Serves the head and proofs of events to any client.
 //!
 //! Followers of one core send the same query for each head, so its reply is encoded once. Any other
-//! query waits for its client's earlier ones, and then for a permit that all clients share.
+//! query waits for its client's earlier ones, and then for a thread that all clients share.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -11,11 +11,11 @@ use coreguard_ledger::{
     ReadQuery, ReadReply, State,
 };
 use coreguard_protocol::{ChainView, PeerId, Reason, Schedule, codec};
-use coreguard_runtime::{Pool, run_blocking};
+use coreguard_runtime::{Pool, RateLimiter, run_blocking};
 use parking_lot::Mutex;
 use tokio::{
-    sync::{Semaphore, watch},
-    time::timeout,
+    sync::watch,
+    time::{Instant, sleep, timeout},
 };
 
 use super::{EventStore, Ledger};
@@ -23,19 +23,22 @@ use crate::{limits::PeerTurns, timing::PEER_REQUEST_TIMEOUT};
 
 /// Further replies for one head are not kept. It admits a page of each of 341 cores at full load.
 const MAX_CACHED_BYTES: usize = 4 << 20;
+/// Beyond a burst, the replies take at most one part in this many of one thread's time.
+const ENCODER_SHARE_DIVISOR: u32 = 4;
+const MAX_ENCODER_BACKLOG: Duration = Duration::from_secs(2);
 
 /// The validator's side of [`Read`].
 pub struct Reads {
     head: watch::Sender<Option<Arc<ServedHead>>>,
     turns: PeerTurns,
-    /// All clients together occupy one thread.
-    encoders: Arc<Semaphore>,
+    /// All clients together occupy one thread, for a share of the time.
+    encoder: Arc<tokio::sync::Mutex<RateLimiter>>,
 }
 
 impl Default for Reads {
     fn default() -> Self {
         let (head, turns) = Default::default();
-        Self { head, turns, encoders: Arc::new(Semaphore::new(1)) }
+        Self { head, turns, encoder: Arc::new(RateLimiter::new(MAX_ENCODER_BACKLOG).into()) }
     }
 }
 
@@ -131,16 +134,22 @@ impl Ledger {
             return Ok(reply);
         }
         let encode_reply = async || {
-            let permit = timeout(PEER_REQUEST_TIMEOUT, self.reads.encoders.clone().acquire_owned());
-            let permit = permit.await.map_err(|_| Reason::Overloaded)?;
+            let limiter = timeout(PEER_REQUEST_TIMEOUT, self.reads.encoder.clone().lock_owned());
+            let mut limiter = limiter.await.map_err(|_| Reason::Overloaded)?;
             if let Some(reply) = head.find_reply(&query) {
                 return Ok(reply);
             }
+            let delay = limiter.get_delay(Instant::now());
+            if !delay.is_zero() {
+                sleep(delay).await;
+            }
             let this = self.clone();
+            // The job keeps the lock, because it outlasts a cancelled request.
             let encode = move || {
-                // The job keeps the permit, because it outlasts a cancelled request.
-                let _permit = permit;
-                head.encode_reply(this.events.get()?, &this.handles.peers.chain.schedule, query)
+                let (start, schedule) = (Instant::now(), &this.handles.peers.chain.schedule);
+                let reply = head.encode_reply(this.events.get()?, schedule, query);
+                limiter.reserve(start, start.elapsed() * ENCODER_SHARE_DIVISOR);
+                reply
             };
             run_blocking(Pool::Short, encode).await.ok_or(Reason::NotSynced)
         };

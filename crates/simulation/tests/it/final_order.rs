@@ -137,21 +137,19 @@ fn follower_reports_a_history_that_does_not_extend_its_cursor() {
     let mut cursor = None;
     for package_count in [2, 1, 3] {
         // Each run is another branch of one network, as after a rollback of all machines.
-        run_with(
-            ClusterConfig { seed: package_count as u64, ..create_config(6) },
-            async |cluster| {
-                certify_series(cluster, package_count).await;
-                let client = cluster.create_client();
-                let Some(cursor) = cursor.clone() else {
-                    let mut follower = client.follow_ledger(create_cursor(cluster, 0)).unwrap();
-                    read_packages(&mut follower, package_count).await;
-                    cursor = Some(follower.cursor().clone());
-                    return;
-                };
-                let error = expect_error(&client, cursor).await;
-                assert!(matches!(error, Error::LedgerFork { core: 0, .. }), "{error}");
-            },
-        );
+        run_with(create_config(6), async |cluster| {
+            cluster.wait_slots(package_count as Slot).await;
+            certify_series(cluster, package_count).await;
+            let client = cluster.create_client();
+            let Some(cursor) = cursor.clone() else {
+                let mut follower = client.follow_ledger(create_cursor(cluster, 0)).unwrap();
+                read_packages(&mut follower, package_count).await;
+                cursor = Some(follower.cursor().clone());
+                return;
+            };
+            let error = expect_error(&client, cursor).await;
+            assert!(matches!(error, Error::LedgerFork { core: 0, .. }), "{error}");
+        });
     }
 }
 

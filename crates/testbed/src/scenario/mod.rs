@@ -51,6 +51,9 @@ pub struct Scenario {
     pub reads: Vec<Reads>,
     #[serde(default)]
     pub expect: Vec<Expectation>,
+    /// The followers of the final order on each host, each of one core.
+    #[serde(default)]
+    pub followers: usize,
     /// The file's `slot_ms`, if it is overridden.
     #[serde(skip)]
     written_slot_ms: Option<u32>,

@@ -1,4 +1,4 @@
-//! A follower of the final order, which measures `final_p99_ms`.
+//! Followers of the final order: one that measures `final_p99_ms`, and the scenario's `followers`.
 
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
@@ -57,4 +57,18 @@ impl FinalityLog {
             package.outcome.followed_ms = elapsed_us.map(|elapsed_us| elapsed_us as f64 / 1e3);
         }
     }
+}
+
+/// Fetches each final package of one core, as the follower at `index`. They start during the first slot.
+pub(super) async fn follow_core(context: Arc<Context>, client: Client, index: usize) {
+    context.sleep_until(index as f64 / context.scenario.followers as f64).await;
+    let core = context.layout.rollups.get(index % context.layout.rollups.len().max(1));
+    let filter =
+        PackageFilter { cores: [core.map_or(0, |rollup| rollup.core)].into(), builder: None };
+    let cursor = LedgerCursor::new(client.network(), filter, 0);
+    let mut follower = client.follow_ledger(cursor).expect("the cursor is of this network");
+    while follower.next_package().await.is_ok() {
+        context.add_to_counter("followers.packages", 1);
+    }
+    context.add_to_counter("followers.failed", 1);
 }

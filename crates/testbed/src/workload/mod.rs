@@ -26,7 +26,7 @@ use std::{
 };
 
 use coreguard_client::{Client, ClientConfig, LOOPBACK_MBIT};
-use coreguard_network::quinn::AsyncUdpSocket;
+use coreguard_network::{bind_wildcard_socket, quinn::AsyncUdpSocket};
 use coreguard_protocol::{Seed, Slot, VerifiedGuarantee};
 use coreguard_recovery::{Recovery, RecoveryConfig};
 use coreguard_runtime::SystemClock;
@@ -168,6 +168,12 @@ impl Workload {
         if context.scenario.expect.iter().any(|expectation| expectation.final_p99_ms.is_some()) {
             let log = finality_log.insert(Arc::new(FinalityLog::default()));
             context.spawn_background(log.clone().follow_ledger(create_reader_client()?));
+        }
+        for index in 0..context.scenario.followers {
+            // The indices differ from those of the builders and readers.
+            let client =
+                context.create_client(bind_wildcard_socket(0)?, u32::MAX as usize - index)?;
+            context.spawn_background(finality::follow_core(context.clone(), client, index));
         }
         // The host of a package's builder reads it, because only that host can derive its bytes.
         let reads: Vec<_> =
