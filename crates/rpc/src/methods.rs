@@ -20,7 +20,7 @@ use tokio::{sync::broadcast, time::timeout};
 use crate::{
     backend::Backend,
     error::Error,
-    follow::{FinalPackageView, FollowParam},
+    follow::FollowParam,
     limits::Call,
     monitor::{Dashboard, Peer, Position},
     submissions::{PackageState, Upload},
