@@ -1,45 +1,44 @@
-# What clients see of the ledger
+# Listings, followers and `Expired` by the ledger
 
 ## The problem
 
-A follower connected to every validator and tallied their unsigned statements, so 1,024 connections per validator capped a whole network at about 1,000 followers. Nothing ordered packages either: after a sequencer's failover, a live and a late follower applied different blocks in 5 of 8 trials. A client has only `network.json`, keeps no state between runs, and must not believe retired keys.
+Each client tallied the validators' unsigned seals to decide what a slot contains. That took a request to every validator, and a quorum of answers. With a third down, a follower could not move its boundary, stopped after 4,096 packages, and could not confirm a recent one. The gateway then answered 503.
 
-## Which header to trust
+## The design
 
-Only the last option was built.
+A closed slot is read from proven events, and an open one from two thirds of the listings. A report is certified by an event or by a quorum of holders. `decisions.rs` is the only reader of events, and `holders.rs` the only counter of holders.
 
-| Option | Why not |
-|---|---|
-| Follow `next_voters_hash` from the first block | The retired keys of any one roster can start another chain. |
-| Require `voter_epoch` to be the present epoch | No head qualifies after an epoch ends in a halt, even with an unchanged roster. |
-| More than a third of the signers are in the present roster | That shows one correct precommit, so the block is valid, but it may have lost its height to another. |
-| **A quorum of the signers are in the present roster, or more than a third of that roster name the header as their head** | Chosen. The poll is needed only in a halt across a replacement, because a certificate may have exactly a quorum of signers. |
+| Question | Options | Choice |
+|---|---|---|
+| Where does a follower resume in the events? | An event index in the cursor, or a search by slot | By slot. The cursor's format stays, and a cursor of 0.3.0 has no index. Each poll reads the last 20 slots' events again. |
+| What does a client do without a head? | Fail, or treat every slot as open | Open. Clients are upgraded first, so they meet networks without a ledger. The same path serves a schedule that may have ended, and events that all validators lack. |
+| When has a cursor expired? | Whenever its boundary has, or only if an event was missed | When its boundary has, unless the running follower has listed those slots. The first alone ends every follower if retention is shorter than a slot's closure. The second would change the documented error. |
+| What if a pending entry expires? | Drop it, or fail with `next_cursor` | Fail. A receipt's package can stay pending if its group exceeds the quota. |
+| Is a denial of a shard a "no"? | Always, or only before the slot is settled | Only before. Rule *Assure* makes the holders of a pending entry answer false afterwards, even if it has a receipt. |
 
-Keys need no trust. Each announcement has its validator's signature and a proof of its secret, so any set of them is safe, and the client keeps a set only if it verifies a head. A validator that announces two keys costs one more fetch.
+## After the schedule's end
 
-After the schedule's end with a validator down, no head is trusted, as before. `trust_last_known_roster` gives `status` and the plain follower a separate cache for that case.
+With one validator down, a listing still fails as possibly incomplete. The ledger does not help: five retired keys of six can sign a head which says that the schedule has ended. To a new client that is the same network as one whose schedule has ended with the sixth down (`bugs/schedule-end-stops-listing.md`). Trusting that head would lower the promise from "one honest validator of an ended record" to "two thirds". So this is now a stated limit, and not a known issue.
 
-## One request
+## The order
 
-Every reply has the server's own head with proofs against it. A proof against the client's head would need each validator to keep the trees of earlier heads. The request names the earliest acceptable head and a wait, so the same request is the long poll and the rule that a head never goes back. The wait and that position are not part of the cache's key, so a core's live followers share one encoded reply per block.
+**The trace** of repeated roots stops after 128 keys and sets `is_order_uncertain`. A timeout would give followers different orders. Keys with equally wide paths are surveyed 16 at a time.
 
-A page must be full, or end at the head or at the slots' closure. Otherwise a liar could send one valid event per round trip.
+**Unflagged guesses.** An importer by root was not compared with later slots or with other builders' uncertified packages. Both now set the flag.
 
-An event cannot show that an entry is *still* undecided, short of every later event of its core. Pending is not a final answer, so the client asks three validators for a decision instead.
-
-## Connections
-
-A builder's connection key is unrelated to its builder key, so a validator cannot know it in advance. It reserves the connection once it admits a package from it. Anyone can replay a signed package during its window, so reservations are limited to half of the connections, and a new connection is still always admitted. The old rule closed connections without a stream first. With long polls, those would be exactly the builders between two packages, and new connections before their first request.
-
-## The example rollup
-
-The first child of a parent in the final order wins. An importer can precede its exporter there, so the follower audits each block as it arrives and keeps those of later heights in its checkpoint. Its old version kept them only in memory and held its cursor back, which a losing fork would have done for ever. The sequencer now waits for finality and builds on the winner.
-
-## Limits
-
-- A scan of anchor slots starts at the first event of those slots' time. For slots before the first block, that is the first event of the core, so a verdict on such a package reads the core's backlog up to its slot.
-- The proof file has every voter's key, 213 KB at 1,023 validators, because `network.json` has none. The part for a contract is separate.
+- Wrong guess: that an exporter's guarantee slot is at most its importer's. That slot is the start of the assignment, and not the time of the signature.
+- Fetching every importer would be exact. But only the holder of shard 0 serves an old package's header, so with that validator down each importer costs its whole bundle.
+- Chosen: an importer is fetched if its slot is unsettled, if the other package is uncertified, or if the ledger certified the other one first. An ordinary chain meets none of these in its history. What stays unflagged is a late follower's import from a package that has a later slot and was also certified later.
 
 ## Changed tests
 
-- `follower_skips_false_reports_of_the_next_height_and_of_a_far_one` read the follower's old cursor type to start the sequencer after both false reports. It now starts it 40 slots after their receipts. The follower takes the final order, in which they precede the first block anyway.
+| Test | Change |
+|---|---|
+| `settled_package_is_returned_once_a_quorum_confirms_it_again`, `package_that_expires_unconfirmed_is_an_error`, `package_that_is_certified_and_expires_during_a_pause_is_an_error` | They made validators deny shards to clients, which an event now overrides. `follow_decisions.rs` has each with an entry that is really pending. |
+| `cursor_drops_the_reports_of_liars_once_a_quorum_has_excluded_them`, `waiting_package_expires_silently_only_if_its_shards_are_denied` | A liar can no longer add to a cursor. Replaced by `cursor_loses_a_pending_package_once_it_is_dropped_…` and `cursor_of_an_earlier_release_…`, which has an invented position. |
+| `live_package_does_not_pass_older_ones_while_no_slot_closes` | It falsified seals. Replaced by `followers_and_listings_continue_in_order_while_no_slot_closes`. |
+| `invented_report_does_not_end_…`, `report_of_another_core_does_not_end_…`, `expiring_package_is_not_skipped_…`, `empty_listings_of_a_third_…` | The false or missing replies are listings, lookups and ledger reads in place of seals. |
+| `overtaken_package_is_listed` | It bounds the listing's duration, in place of the ranges of a deleted call. |
+| The three system tests of invented reports | The liar lists the report over CE 208, and two resume from a cursor that has it. Their faults halt the ledger, so they now also wait until the slot has expired. |
+| `listing/test_schedule_end_stops_listing.py` | Python's packages come from `IncompleteListingError`, as the CLI's always came with an exit status of 1. It requires that both say so. |
+| The black box | Mocks falsify CE 226 in place of CE 214 and 215. The upgrade changes the clients first. |
