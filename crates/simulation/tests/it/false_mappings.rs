@@ -80,7 +80,7 @@ fn false_mapping_of_an_unknown_parent_gives_no_receipt() {
 }
 
 /// Distributes a second report of `parent`, with `false_exports`, and returns its first signer.
-async fn dispute_package(
+pub async fn dispute_package(
     cluster: &mut Cluster,
     parent: &TestPackage,
     false_exports: &Exports,

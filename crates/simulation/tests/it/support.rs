@@ -7,7 +7,7 @@ use std::{fmt::Debug, sync::Arc, time::Duration};
 use bytes::Bytes;
 use coreguard_client::{Client, PackageBuilder, SignedPackage, Source, SubmitOptions};
 use coreguard_network::{Endpoint, TrafficClass};
-use coreguard_protocol::{
+use coreguard_protocol::{Slot, 
     Assurance, CoreIndex, Reason, Refusal, VerifiedGuarantee, VerifiedReceipt, WorkReport, codec,
     messages::{GuaranteeKey, ShareHeader, kind},
 };
@@ -187,6 +187,24 @@ pub async fn wait_for_shards(
 }
 
 /// Returns whether a validator can request its shard on a stream of `stream_kind`.
+/// Returns the `retained_start` of the head of `host`.
+pub fn get_retained_start(cluster: &Cluster, host: HostIndex) -> Slot {
+    let head = cluster.get_host(host).get_status().and_then(|status| status.ledger.head);
+    head.map_or(0, |head| head.retained_start)
+}
+
+/// Kills `host`, and removes the files of its data directory whose paths start with one of `prefixes`.
+pub fn remove_files(cluster: &mut Cluster, host: HostIndex, prefixes: &[&str]) {
+    let disk = cluster.get_host(host).disk.clone();
+    cluster.replace_disk(host, disk.clone());
+    for (path, _) in disk.list_files() {
+        let name = path.to_str().unwrap().strip_prefix("/data/").unwrap();
+        if prefixes.iter().any(|prefix| name.starts_with(prefix)) {
+            coreguard_store::FileSystem::remove(&disk, &path).unwrap();
+        }
+    }
+}
+
 pub fn is_shard_kind(stream_kind: u8) -> bool {
     stream_kind < 200 || [kind::COPY_SHARDS, kind::REPAIR_SHARDS].contains(&stream_kind)
 }
