@@ -187,7 +187,9 @@ fn group_that_exceeds_its_quota_does_not_keep_a_replaced_validator() {
         // Each report has two holders. The pair claims it too and does not vote, so it stays pending.
         let peers = pair.map(|host| FaultyPeer::start(cluster, host));
         for (batch, hosts) in forgeries.chunks(quota).zip(hosts.chunks(2)) {
-            for (&host, forgery) in hosts.iter().flat_map(|host| batch.iter().map(move |each| (host, each))) {
+            for (&host, forgery) in
+                hosts.iter().flat_map(|host| batch.iter().map(move |each| (host, each)))
+            {
                 peers[0].push_shard(host, forgery).await.unwrap();
             }
         }

@@ -396,7 +396,10 @@ fn complete_validator_has_a_package_as_soon_as_repair_has_certified_it() {
         cluster.restart(others).await;
         let (client, anchor_slot) = (cluster.create_client(), package.signed.anchor_slot);
         let deadline = cluster.get_slot() + 40;
-        while !matches!(client.fetch_verdict(0, anchor_slot, package.hash()).await, Ok(Verdict::Certified(_))) {
+        while !matches!(
+            client.fetch_verdict(0, anchor_slot, package.hash()).await,
+            Ok(Verdict::Certified(_))
+        ) {
             assert!(cluster.get_slot() < deadline, "repair does not certify the package");
             cluster.wait_slots(1).await;
         }

@@ -7,8 +7,9 @@ use std::{fmt::Debug, sync::Arc, time::Duration};
 use bytes::Bytes;
 use coreguard_client::{Client, PackageBuilder, SignedPackage, Source, SubmitOptions};
 use coreguard_network::{Endpoint, TrafficClass};
-use coreguard_protocol::{Slot, 
-    Assurance, CoreIndex, Reason, Refusal, VerifiedGuarantee, VerifiedReceipt, WorkReport, codec,
+use coreguard_protocol::{
+    Assurance, CoreIndex, Reason, Refusal, Slot, VerifiedGuarantee, VerifiedReceipt, WorkReport,
+    codec,
     messages::{GuaranteeKey, ShareHeader, kind},
 };
 use coreguard_request::find_refusal;
