@@ -230,7 +230,7 @@ impl Node {
             Some(custody.clone()),
             recovery_config,
         );
-        let retirement = Retirement::start(peers.clone(), &custody, ledger.clone(), &supervisor);
+        let retirement = Retirement::start(peers.clone(), &custody, &supervisor);
         let synchronizer = Synchronizer {
             custody: custody.clone(),
             ledger: ledger.clone(),

@@ -152,7 +152,7 @@ fn choose_times(context: &Context, state: &State) -> (u64, u64) {
     let time_ms = network_time.map_or(0, to_milliseconds).max(parent.time_ms);
     let range = state.get_running_range(time_ms);
     let rate =
-        context.outbox.clock_sample.zip(network_time).map_or(1.0, |((raw_start, start), time)| {
+        context.outbox.clock_sample.zip(network_time).map_or(0.0, |((raw_start, start), time)| {
             let raw_elapsed = context.host.get_raw_time().saturating_sub(raw_start);
             raw_elapsed.div_duration_f64(time.saturating_sub(start)).min(1.0)
         });

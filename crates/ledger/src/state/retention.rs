@@ -8,7 +8,8 @@ use coreguard_protocol::{
     codec::{Decode, Encode},
 };
 
-/// A longer step may be a jump of the clocks, and counts as this many slots or block intervals.
+/// A step may be a jump of the clocks, so it counts as at most this many slots or block intervals. A
+/// leader whose raw clock shows the jump counts only one.
 const MAX_STEP_INTERVALS: u32 = 8;
 /// NTP slews a clock by at most a twelfth, so a leader may discount one part in this many.
 const MAX_DISCOUNT_DIVISOR: u64 = 8;
@@ -22,9 +23,10 @@ pub fn get_running_steps(
     block_interval: Duration,
     step_ms: u64,
 ) -> RangeInclusive<u64> {
-    let max_step = parameters.slot_duration().max(block_interval) * MAX_STEP_INTERVALS;
-    let step_ms = step_ms.min(max_step.as_millis() as u64);
-    step_ms - step_ms / MAX_DISCOUNT_DIVISOR..=step_ms
+    let interval = parameters.slot_duration().max(block_interval);
+    let [min_ms, max_ms] = [interval, interval * MAX_STEP_INTERVALS]
+        .map(|limit| step_ms.min(limit.as_millis() as u64));
+    min_ms - min_ms / MAX_DISCOUNT_DIVISOR..=max_ms
 }
 
 /// The two times of one header.

@@ -7,6 +7,7 @@
 
 use std::sync::Arc;
 
+use coreguard_ledger::State;
 use coreguard_protocol::{
     Reason, Slot, Tenure, codec,
     messages::{FormerHolders, TenureId},
@@ -65,8 +66,7 @@ impl Synchronizer {
         let retained = Vec::from_iter(self.list_storing_predecessors().iter().map(Tenure::get_id));
         let is_caller = |tenure: &TenureId| tenure.key == call.request.peer.0;
         let index = retained.iter().position(is_caller).ok_or(Reason::Forbidden)?;
-        // The ledger's rules need the caller's undecided entries.
-        if self.needs_inherited() {
+        if !self.has_left_ledger(&retained[index]) {
             return Err(Reason::NotSynced.into());
         }
         let mut added = retained[index..].to_vec();
@@ -76,9 +76,16 @@ impl Synchronizer {
         call.reply(&true).await
     }
 
-    fn needs_inherited(&self) -> bool {
+    /// Returns whether the ledger needs neither the vote of `tenure`, which in a halt outlasts it, nor
+    /// the undecided entries that this validator inherits.
+    fn has_left_ledger(&self, tenure: &TenureId) -> bool {
         let holdings = self.chain.ledger.holdings.lock();
-        self.read_ledger(|state| holdings.needs_inherited(state)).unwrap_or(true)
+        let has_left = |state: &State| {
+            state.get_settled_end() >= tenure.end_slot
+                && state.voters().find_index(&tenure.key).is_none()
+                && !holdings.needs_inherited(state)
+        };
+        holdings.is_head_confirmed() && self.read_ledger(has_left) == Some(true)
     }
 
     /// Serves CE 238.

@@ -3,6 +3,7 @@
 //! Only it knows which shards it holds, so it names each of them to the current holder of its index,
 //! and needs that validator's signature that it stores those that the ledger needs (CE 235). This
 //! disk may be empty or old, so that validator must also have caught up with the ledger's events.
+//! It also decides when the ledger can do without this key (CE 237), since no leader sends blocks here.
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
@@ -23,7 +24,6 @@ use tokio::{
 use super::{Catalog, Custody, release::Releases};
 use crate::{
     chain::{Chain, Peers},
-    ledger::Ledger,
     request::{Call, RequestError},
     supervisor::Supervisor,
 };
@@ -51,7 +51,6 @@ pub struct Retirement {
     chain: Arc<Chain>,
     peers: Peers,
     catalog: Catalog,
-    ledger: Arc<Ledger>,
     pass_requested: Notify,
     /// When the last finished pass started, and its successors if they confirmed every shard.
     last_pass: watch::Sender<(Instant, Option<Vec<Successor>>)>,
@@ -60,17 +59,11 @@ pub struct Retirement {
 }
 
 impl Retirement {
-    pub fn start(
-        peers: Peers,
-        custody: &Custody,
-        ledger: Arc<Ledger>,
-        supervisor: &Supervisor,
-    ) -> Arc<Self> {
+    pub fn start(peers: Peers, custody: &Custody, supervisor: &Supervisor) -> Arc<Self> {
         let this = Arc::new(Self {
             chain: peers.chain.clone(),
             peers,
             catalog: custody.catalog.clone(),
-            ledger,
             pass_requested: Notify::new(),
             last_pass: watch::Sender::new((Instant::now(), None)),
             last_round_time: Mutex::default(),
@@ -114,21 +107,6 @@ impl Retirement {
             })
     }
 
-    /// Fails while the ledger may need this validator's vote, which in a halt outlasts its tenure.
-    fn check_not_voting(&self, successor: &Successor) -> Result<(), Reason> {
-        let (ledger, end_slot) = (&self.chain.ledger, successor.tenure_end);
-        let is_settled = (ledger.state.read_recursive().as_ref())
-            .is_some_and(|state| state.get_settled_end() >= end_slot);
-        if is_settled
-            && ledger.has_reached_voter_epoch(self.chain.parameters().get_epoch_index(end_slot))
-        {
-            return Ok(());
-        }
-        // No leader sends its blocks here any more.
-        self.ledger.request_sync([successor.holder.ed25519]);
-        Err(Reason::NotSynced)
-    }
-
     /// Fails while `successor` may still obtain a shard of this validator's tenure, which could be on a
     /// volume that is not mounted here.
     async fn check_caught_up(&self, successor: &Successor) -> Result<(), RequestError> {
@@ -153,7 +131,6 @@ impl Retirement {
 
     async fn confirm_all_shards(&self) -> Result<Vec<Successor>, RequestError> {
         let successors = self.list_successors().ok_or(Reason::Forbidden)?;
-        successors.iter().try_for_each(|successor| self.check_not_voting(successor))?;
         // A successor copies the oldest shards last, so an early pass ends at its first page.
         let mut cursors = vec![None; successors.len()];
         let mut unfinished = BTreeSet::from_iter(successors.iter().map(|each| each.index));

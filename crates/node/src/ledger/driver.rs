@@ -132,6 +132,9 @@ impl Driver {
         let effects = self.replica.take_effects();
         // A checkpoint discards the blocks, and so must already find their events.
         self.store_events(&effects.blocks);
+        if effects.needs_checkpoint {
+            self.ledger.gap_signal.notify_one();
+        }
         for FinalBlock { block, .. } in &effects.blocks {
             // After a gap or a contradiction, the chain fetches the records from peers.
             let _ =

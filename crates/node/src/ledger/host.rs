@@ -28,6 +28,10 @@ impl Host for Ledger {
         let epoch = chain.get_latest_epoch(chain.parameters().get_epoch_index(slot));
         let record = chain.schedule.find_record(epoch.index())?;
         let first_stored_anchor = self.handles.custody.catalog.get_first_stored_anchor();
+        // Retired keys on empty disks cannot tell that the schedule and the ledger have gone on.
+        if first_stored_anchor.is_none() && chain.get_epoch_at(slot).is_none() {
+            return None;
+        }
         let retention_time = chain.get_origin_retention_time(time, first_stored_anchor);
         Some(Origin {
             base_hash: chain.schedule.compute_chain_hash(record.first_epoch)?,

@@ -132,6 +132,8 @@ pub struct Ledger {
     /// Set once the driver has opened its files.
     events: SetOnce<Arc<EventStore>>,
     flush_signal: Notify,
+    /// A snapshot has left a gap in the events.
+    gap_signal: Notify,
     missing_event_count: AtomicU64,
     /// Events are read for one peer at a time.
     event_replies: Semaphore,
@@ -159,6 +161,7 @@ impl Ledger {
             large_replies: Semaphore::new(1),
             events: SetOnce::new(),
             flush_signal: Notify::new(),
+            gap_signal: Notify::new(),
             missing_event_count: AtomicU64::default(),
             event_replies: Semaphore::new(1),
             event_queries: PeerTurns::default(),

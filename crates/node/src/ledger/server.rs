@@ -46,6 +46,8 @@ impl Ledger {
                 call.request.sender.set_dormant(false);
                 call.reply(&reply?).await
             }
+            // A replaced validator that restarts must confirm its head, for its successor to inherit.
+            Some(Request::GetHead) => call.reply(&codec::encode(&self.get_position())).await,
             _ if is_client => Err(Reason::Forbidden.into()),
             Some(Request::GetLock | Request::Recover(_)) => Err(Reason::Forbidden.into()),
             Some(Request::Deliver(_)) | None => {
@@ -56,7 +58,6 @@ impl Ledger {
                 call.finish();
                 Ok(())
             }
-            Some(Request::GetHead) => call.reply(&codec::encode(&self.get_position())).await,
             Some(Request::GetUpdate(position, hash)) => {
                 let reply = async {
                     // The peer leaves its branch once it has the reply.

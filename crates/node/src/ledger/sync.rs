@@ -55,7 +55,7 @@ impl Ledger {
     }
 
     /// Notes that `validators` have claimed a later head.
-    pub fn request_sync(&self, validators: impl IntoIterator<Item = Public>) {
+    pub(super) fn request_sync(&self, validators: impl IntoIterator<Item = Public>) {
         self.sync_peers.lock().extend(validators);
         self.sync_signal.notify_one();
     }

@@ -208,7 +208,7 @@ fn guarantees_without_shards_neither_starve_repair_nor_keep_a_successor_incomple
         cluster.wait_slots(4).await;
         let CustodyStatus { missing_shard_count, unrecoverable_shard_count, .. } =
             get_custody(cluster, successor);
-        assert_eq!((missing_shard_count, unrecoverable_shard_count), (0, 6));
+        assert_eq!((missing_shard_count, unrecoverable_shard_count), (0, 0));
         assert!(get_custody(cluster, successor).is_complete_before(slot + 1));
         // A validator that is down has not said that it may stop.
         assert!(!may_stop(cluster, 2).await);

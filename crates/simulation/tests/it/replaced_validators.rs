@@ -16,8 +16,6 @@ use coreguard_simulation::{
 use crate::support::*;
 
 const PREDECESSOR: HostIndex = 2;
-/// The requests from which a validator learns of the reports that it lacks.
-const HISTORY_KINDS: &[u8] = &[kind::LEDGER, kind::LIST_GUARANTEES, kind::CHECK_SHARDS];
 
 /// Returns what `status` says of the first replaced validator.
 async fn fetch_may_stop(client: &Client) -> bool {

@@ -190,7 +190,7 @@ fn read_by_root_prefers_a_package_that_outlasts_it() {
         let found = client.find_guarantee(key).await.unwrap();
         assert_eq!(found.package_hash(), guarantees[1].package_hash());
 
-        // Both of these are still stored when the second expires.
+        // Both of these have expired by the client's clock, but not by the halted ledger.
         let (work, mut expiry_slot, mut key) = (build_work(cluster, 100), 0, key);
         for core in 0..2 {
             let package = cluster.prepare(core, work.clone());
@@ -199,6 +199,8 @@ fn read_by_root_prefers_a_package_that_outlasts_it() {
             );
             expiry_slot = cluster.parameters().get_expiry_slot(package.signed.anchor_slot);
         }
+        cluster.wait_for_slot(expiry_slot - 1).await;
+        cluster.kill(6..9);
         cluster.wait_for_slot(expiry_slot).await;
         client.fetch_segments_by_key(key, &[0]).await.unwrap();
     });
@@ -424,24 +426,22 @@ async fn is_synced_for_listing(cluster: &mut Cluster, host: HostIndex) -> bool {
 }
 
 #[test]
-fn empty_disk_lists_no_open_slots_without_a_quorum() {
+fn empty_disk_hides_no_package_without_a_quorum() {
     run_with(build_long_config(10_000), async |cluster| {
-        certify_and_jump(cluster, JUMP_SLOTS).await;
+        let [package] = certify_and_jump(cluster, JUMP_SLOTS).await;
         cluster.kill(4..6);
         cluster.wipe_disk(0);
         cluster.restart([0]).await;
         cluster.set_clocks_ahead(2 * JUMP_SLOTS);
         cluster.wait_slots(30).await;
         assert!(is_synced_for_listing(cluster, 1).await);
-        assert!(!is_synced_for_listing(cluster, 0).await);
-        let result = fetch_listed_hashes(cluster).await;
-        assert!(matches!(result, Err(Error::TooFewListings { .. })), "{result:?}");
+        assert_eq!(fetch_listed_hashes(cluster).await.unwrap(), [package.hash()]);
     });
 }
 
 #[test]
 fn validator_that_missed_a_package_during_a_jump_does_not_deny_it_without_a_quorum() {
-    // In the second case, too few holders are left for host 0 to copy the guarantee.
+    // In the second case, only one holder is left, and the ledger shows the package.
     for wiped_hosts in [0..0, 2..4] {
         run_with(build_long_config(10_000), async |cluster| {
             cluster.wait_slots(30).await;
@@ -456,8 +456,8 @@ fn validator_that_missed_a_package_during_a_jump_does_not_deny_it_without_a_quor
             cluster.restart(wiped_hosts.clone()).await;
             cluster.isolate(&[]);
             cluster.wait_slots(30).await;
-            assert_eq!(cluster.has_shards(0, &packages), wiped_hosts.is_empty());
-            assert_eq!(is_synced_for_listing(cluster, 0).await, wiped_hosts.is_empty());
+            assert!(cluster.has_shards(0, &packages));
+            assert!(is_synced_for_listing(cluster, 0).await);
         });
     }
 }

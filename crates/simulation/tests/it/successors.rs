@@ -364,10 +364,6 @@ fn report_that_all_store_and_only_half_hold_is_not_confirmed() {
         cluster.restart([group[2]]).await;
         cluster.wait_slots(16).await;
         let client = cluster.create_client();
-        for host in others {
-            let request = codec::encode(&package.report.hash());
-            exchange(client.endpoint(), host, kind::GET_REPORT, &[&request]).await.unwrap();
-        }
         let key = GuaranteeKey::Report(package.report.hash());
         let results = client.check_certified(&[client.find_guarantee(key).await.unwrap()]).await;
         assert_ne!(results.unwrap(), [Some(true)]);

@@ -206,6 +206,9 @@ pub fn remove_files(cluster: &mut Cluster, host: HostIndex, prefixes: &[&str]) {
     }
 }
 
+/// The requests from which a validator learns of the reports that it lacks.
+pub const HISTORY_KINDS: &[u8] = &[kind::LEDGER, kind::LIST_GUARANTEES, kind::CHECK_SHARDS];
+
 pub fn is_shard_kind(stream_kind: u8) -> bool {
     stream_kind < 200 || [kind::COPY_SHARDS, kind::REPAIR_SHARDS].contains(&stream_kind)
 }
