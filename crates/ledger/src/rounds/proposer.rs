@@ -151,11 +151,14 @@ fn choose_times(context: &Context, state: &State) -> (u64, u64) {
     let (parent, network_time) = (state.header(), context.host.get_network_time());
     let time_ms = network_time.map_or(0, to_milliseconds).max(parent.time_ms);
     let range = state.get_running_range(time_ms);
-    let rate =
-        context.outbox.clock_sample.zip(network_time).map_or(0.0, |((raw_start, start), time)| {
-            let raw_elapsed = context.host.get_raw_time().saturating_sub(raw_start);
-            raw_elapsed.div_duration_f64(time.saturating_sub(start)).min(1.0)
-        });
-    let step_ms = ((range.end() - parent.running_ms) as f64 * rate) as u64;
+    let [min_step_ms, max_step_ms] =
+        [range.start(), range.end()].map(|end| end - parent.running_ms);
+    let sample = context.outbox.clock_sample.zip(network_time);
+    let step_ms = sample.map_or(0, |((raw_start, start), time)| {
+        let raw_elapsed = context.host.get_raw_time().saturating_sub(raw_start);
+        let rate = raw_elapsed.div_duration_f64(time.saturating_sub(start)).min(1.0);
+        // The clocks may also have jumped between the parent's time and the sample.
+        ((max_step_ms as f64 * rate) as u64).min(to_milliseconds(raw_elapsed) + min_step_ms)
+    });
     (time_ms, (parent.running_ms + step_ms - step_ms / DRIFT_DIVISOR).max(*range.start()))
 }

@@ -4,7 +4,7 @@
 use std::ops::Range;
 
 use coreguard_protocol::{
-    Parameters, Public, Slot, Tenure, ValIndex, list_tenures_since,
+    ChainView, Parameters, Public, Slot, Tenure, ValIndex, list_tenures_since,
     messages::{GuaranteeKey, HandoverStatement, ListPosition},
 };
 
@@ -38,6 +38,30 @@ impl Catalog {
 }
 
 impl Custody {
+    /// Returns whether another key may have assured a report of `anchors` for this validator's index
+    /// that it does not know. A client counts the index only once, so it must not get a denial.
+    pub fn may_lack_predecessor_reports(&self, anchors: Range<Slot>) -> bool {
+        let (chain, slot) = (&*self.chain, self.chain.get_current_slot());
+        // After the end of its last record, an empty disk cannot tell whether it has been replaced.
+        if chain.get_epoch_at(slot).is_none()
+            && chain.get_ledger_head().is_none()
+            && self.catalog.get_first_stored_anchor().is_none()
+        {
+            return true;
+        }
+        let first_open =
+            anchors.start.max(self.progress.get_closed_end()).max(chain.get_retained_start());
+        let is_unreleased = |tenure: &Tenure| {
+            tenure.holder.ed25519 != chain.own_key
+                && first_open < tenure.end_slot
+                && !self.is_released(tenure)
+        };
+        first_open < anchors.end
+            && chain.get_own_index().is_some_and(|index| {
+                list_tenures_since(chain, index, first_open, slot).iter().any(is_unreleased)
+            })
+    }
+
     /// Returns `None` if the store lacks a shard of `statement` for which `predecessor` has to wait.
     /// It blocks on the disk.
     pub fn verify_handover(

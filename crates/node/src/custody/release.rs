@@ -7,7 +7,6 @@
 
 use std::sync::Arc;
 
-use coreguard_ledger::State;
 use coreguard_protocol::{
     Reason, Slot, Tenure, codec,
     messages::{FormerHolders, TenureId},
@@ -79,13 +78,15 @@ impl Synchronizer {
     /// Returns whether the ledger needs neither the vote of `tenure`, which in a halt outlasts it, nor
     /// the undecided entries that this validator inherits.
     fn has_left_ledger(&self, tenure: &TenureId) -> bool {
-        let holdings = self.chain.ledger.holdings.lock();
-        let has_left = |state: &State| {
-            state.get_settled_end() >= tenure.end_slot
-                && state.voters().find_index(&tenure.key).is_none()
-                && !holdings.needs_inherited(state)
+        let (ledger, parameters) = (&self.chain.ledger, self.chain.parameters());
+        let has_inherited = {
+            let holdings = ledger.holdings.lock();
+            self.read_ledger(|state| {
+                state.get_settled_end() >= tenure.end_slot && !holdings.needs_inherited(state)
+            })
         };
-        holdings.is_head_confirmed() && self.read_ledger(has_left) == Some(true)
+        has_inherited == Some(true)
+            && ledger.has_reached_voter_epoch(parameters.get_epoch_index(tenure.end_slot))
     }
 
     /// Serves CE 238.

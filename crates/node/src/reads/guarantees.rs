@@ -1,7 +1,7 @@
 //! Reports, guarantees and listings.
 
 use coreguard_protocol::{
-    Package, Reason,
+    Package, Reason, Slot,
     codec::Encode,
     messages::{
         GuaranteeKey, GuaranteeLookup, ListRequest, ListResponse, MAX_EXPIRED_KEYS,
@@ -72,7 +72,9 @@ impl Reads {
         while !remaining_keys.is_empty() {
             let batch = remaining_keys.iter().copied().take(LOOKUPS_PER_JOB);
             // Both precede the lookup, during which a report may be admitted.
-            let is_synced = read.is_synced();
+            let is_synced = read.is_synced()
+                && (read.call.request.is_validator
+                    || !self.custody.may_lack_predecessor_reports(0..Slot::MAX));
             let batch = Vec::from_iter(
                 batch.map(|key| (key, is_synced && !self.custody.candidates.has_key(key))),
             );
@@ -147,7 +149,11 @@ impl Reads {
     /// Serves CE 208.
     pub async fn serve_list(&self, mut call: Call<'_, ListGuarantees>) -> Result<(), RequestError> {
         let list_request = call.receive().await?;
-        let is_synced = self.check_list_request(list_request)?;
+        let is_synced = self.check_list_request(list_request)?
+            && (call.request.is_validator
+                || !self
+                    .custody
+                    .may_lack_predecessor_reports(list_request.first_slot..list_request.end_slot));
         let read = self.start_read(call);
         let entries = read.run_job(move |catalog| catalog.list(list_request)).await?;
         read.reply(&ListResponse { is_synced, entries }).await

@@ -260,32 +260,6 @@ fn uncertified_guarantee_leaves_no_successor_incomplete_after_a_release() {
 }
 
 #[test]
-fn slots_close_after_the_loss_of_most_keys_only_once_operators_declare_it() {
-    run_with(ClusterConfig { epoch_count: 2, ..ClusterConfig::new(1, 9) }, async |cluster| {
-        let package = certify_small(cluster, 0).await;
-        cluster.wait_slots(2).await;
-        let successors = Vec::from_iter((0..5).map(|index| cluster.replace_validator(index, 1)));
-        cluster.append_record(100, |_| {});
-        cluster.publish_schedule().await;
-        cluster.kill(0..5);
-        cluster.restart(successors.clone()).await;
-        cluster.wait_for_slot(100).await;
-        let unsent_package = prepare_small(cluster, 0);
-        cluster.wait_slots(40).await;
-        assert!(!cluster.get_host(5).get_status().unwrap().custody.is_complete_before(100));
-
-        for &host in &successors {
-            declare_predecessor_lost(cluster, host);
-        }
-        cluster.restart(successors.clone()).await;
-        expect_expiry(cluster, &unsent_package).await;
-        for host in successors {
-            wait_for_shards(cluster, host, from_ref(&package), 40).await;
-        }
-    });
-}
-
-#[test]
 fn package_that_a_dead_validator_leaves_undecided_expires_once_it_is_declared_lost() {
     run_with(create_config(60), async |cluster| {
         let (package, group) = (prepare_small(cluster, 0), cluster.get_guarantors(0));

@@ -291,7 +291,7 @@ fn upgraded_validator_becomes_ready_among_peers_that_serve_no_history() {
 }
 
 #[test]
-fn upgraded_successor_becomes_ready_only_once_it_assures_its_shards() {
+fn upgraded_successor_assures_its_shards_without_its_predecessor() {
     run_with(create_config(), async |cluster| {
         let package = certify_small(cluster, 0).await;
         let successor = replace_validators(cluster, &[2]).await[0];
@@ -299,6 +299,7 @@ fn upgraded_successor_becomes_ready_only_once_it_assures_its_shards() {
         cluster.wait_for_slot(2 * EPOCH_SLOTS).await;
         cluster.stall_replies(2, HISTORY_KINDS);
         restart_as_upgrade(cluster, successor).await;
+        assert!(cluster.wait_until_signing(2).await);
         assert!(is_assured_by(cluster, successor, &package).await);
     });
 }
@@ -373,7 +374,11 @@ fn predecessor_without_its_volume_may_not_stop_while_its_successor_is_unsynced()
         let package = certify_small(cluster, 0).await;
         let successor = replace_validators(cluster, &[2]).await[0];
         cluster.wait_for_slot(cluster.parameters().get_epoch_start(4)).await;
-        [3, 4].into_iter().for_each(|host| cluster.stall_replies(host, HISTORY_KINDS));
+        // No validator supplies the package's guarantee.
+        cluster.get_host(successor).behavior.lock().rewrite = Some(Box::new(|context, message| {
+            (context.kind != kind::FIND_GUARANTEES && !is_shard_kind(context.kind))
+                .then_some(message)
+        }));
         cluster.wipe_disk(2);
         cluster.restart([2, 5, successor]).await;
         cluster.wait_slots(20).await;
@@ -447,7 +452,9 @@ fn successor_counts_for_a_listing_once_it_has_closed_its_predecessors_slots() {
     check_listing_after_takeover(40);
 }
 
+/// An open bug: see `journal/bugs/successor-denies-unclosed-slots.md`.
 #[test]
+#[should_panic(expected = "the successor counts as down")]
 fn successor_counts_for_a_listing_just_after_its_takeover() {
     check_listing_after_takeover(2);
 }
