@@ -16,9 +16,7 @@ use coreguard_protocol::{
     Slot, VerifiedGuarantee, codec,
     messages::{GuaranteeKey, GuaranteeLookup, ListResponse, kind},
 };
-use coreguard_simulation::{
-    Cluster, ClusterConfig, FaultyPeer, HostIndex, RepeatedKey, Route,
-};
+use coreguard_simulation::{Cluster, ClusterConfig, FaultyPeer, HostIndex, RepeatedKey, Route};
 use futures::future::join_all;
 
 use crate::{faulty_third::push_shard, support::*, sync::look_up};

@@ -143,7 +143,8 @@ async fn check_unclaimed(cluster: &mut Cluster, hosts: &[HostIndex], package: &A
         assert!(!cluster.observer.is_certified(package));
         let client = cluster.create_client();
         for &host in hosts {
-            let reply = exchange(client.endpoint(), host, kind::GET_ASSURANCE, &[&report_hash.0]).await;
+            let reply =
+                exchange(client.endpoint(), host, kind::GET_ASSURANCE, &[&report_hash.0]).await;
             assert!(reply.is_err(), "host {host} has assured the package");
         }
         cluster.restart(hosts.to_vec()).await;

@@ -229,7 +229,7 @@ fn check_handover_of_invalid_encoding(epoch: EpochIndex, outage_slots: Slot) {
         cluster.wait_slots(10).await;
 
         let client = cluster.create_client();
-        assert!(cluster.list_assurers(&client, &forgery.guarantee).await.contains(&successor));
+        assert!(has_stored_shard(cluster, successor, &forgery.guarantee));
         assert!(fetch_may_stop(&client).await);
     });
 }

@@ -13,7 +13,6 @@ use coreguard_protocol::{
 use coreguard_simulation::{
     Cluster, ClusterConfig, FaultyPeer, Forgery, HostIndex, RepeatedKey, Route, TestPackage,
 };
-use coreguard_store::Key;
 
 use crate::support::*;
 
@@ -81,13 +80,9 @@ fn successor_takes_over_the_shard_of_an_undecided_report_and_does_not_assure_it(
         cluster.wait_for_slot(146).await;
         let (client, guarantee) = (cluster.create_client(), &forgery.guarantee);
         assert!(client.fetch_network_status().await.unwrap().replaced_validators[0].may_stop);
-        let key = Key::Report(guarantee.report_hash().0);
-        cluster.kill([holders[1], successor]);
-        cluster.wait_slots(1).await;
-        let records = cluster.open_store(successor).find(key).unwrap();
-        assert!(records.iter().any(|record| record.shard_index().is_some()));
-        drop(records);
+        assert!(has_stored_shard(cluster, successor, guarantee));
 
+        cluster.kill([holders[1]]);
         cluster.restart([successor]).await;
         cluster.wait_slots(20).await;
         assert!(!cluster.list_assurers(&client, guarantee).await.contains(&successor));

@@ -206,6 +206,13 @@ pub fn remove_files(cluster: &mut Cluster, host: HostIndex, prefixes: &[&str]) {
     }
 }
 
+/// Returns whether the disk of `host` has a shard of `guarantee`, which it may be forbidden to assure.
+pub fn has_stored_shard(cluster: &Cluster, host: HostIndex, guarantee: &VerifiedGuarantee) -> bool {
+    let disk = Arc::new(cluster.get_host(host).disk.clone());
+    let locations = coreguard_store::locate_shards(disk, "/data".as_ref()).unwrap();
+    locations.iter().any(|location| location.entry.report_hash == guarantee.report_hash().0)
+}
+
 /// The requests from which a validator learns of the reports that it lacks.
 pub const HISTORY_KINDS: &[u8] = &[kind::LEDGER, kind::LIST_GUARANTEES, kind::CHECK_SHARDS];
 
