@@ -199,6 +199,13 @@ MUTATIONS = [Mutation(*row) for row in [
      "(may_retry && !is_complete)", "false", "split_statements::"),
     ("list only retries in every block", "rounds/proposer.rs",
      "may_retry && !is_complete", "!is_complete", "split_statements::"),
+    ("ask for no common statement", "rounds/proposer.rs",
+     "if !self.needs_common_statement(context.state)", "if true", "split_statements::"),
+    ("sign any common statement", VOTER,
+     "own.statement.implies(common, context.state)", "own.statement != *common", ROUNDS),
+    ("keep suspects to oneself", VOTER, "context.add_suspects(&indices);", "", "correct_leaders::"),
+    ("never verify a suspect's vote", "collector.rs",
+     "self.unverified.append(&mut self.deferred);", "", "correct_leaders::"),
 ]]
 # fmt: on
 

@@ -13,6 +13,7 @@ mod authority_block;
 mod block;
 mod bls;
 mod collector;
+mod common;
 mod compact;
 mod entry;
 mod event;

@@ -205,6 +205,12 @@ impl State {
         self.iterate_entries(range).any(|entry| self.get_status(entry) == Status::Certified)
     }
 
+    /// Returns whether `entry` is pending, and only one block has listed it.
+    pub(crate) fn is_newly_listed(&self, entry: &Entry) -> bool {
+        let registration = self.entries.registrations.get(entry);
+        matches!(registration, Some(Registration::Pending { retry_count: 0, .. }))
+    }
+
     /// Returns the number of entries in the state.
     pub fn count_entries(&self) -> usize {
         self.entries.registrations.len()

@@ -131,7 +131,15 @@ impl State {
     }
 
     pub(crate) fn tally_statements(&self, groups: &[StatementGroup]) -> Tally {
-        Tally::new(groups, self.parameters(), self.overview.listed.len(), self.get_settled_end())
+        let statements = groups
+            .iter()
+            .map(|group| (&group.statement, group.signatures.iterate_signers().count()));
+        Tally::new(
+            statements,
+            self.parameters(),
+            self.overview.listed.len(),
+            self.get_settled_end(),
+        )
     }
 
     fn check_statement_limits(&self, groups: &[StatementGroup]) -> Result<(), BlockError> {
