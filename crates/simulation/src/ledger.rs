@@ -8,8 +8,9 @@
 //! 6. The ledger's time never exceeds that of every correct validator.
 //! 7. Receipts continue while the ledger is halted.
 //! 8. After the faults, blocks resume, slots close, receipts are certified and retention ends.
+//! 9. Both followers return each certified package once, also when they resume from a cursor.
 //!
-//! The random scenario checks 3 and 8 at its end, and 7 has a test of its own.
+//! The random scenario checks 3, 8 and 9 at its end, and 7 has a test of its own.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -49,7 +50,8 @@ pub(crate) struct LedgerHistory {
     /// The state after the highest block, which this checker computes itself.
     pub state: Option<State>,
     pub entries: BTreeMap<Entry, EntryHistory>,
-    pub certified: BTreeSet<Entry>,
+    /// Each with its height and its index in that block.
+    pub certified: BTreeMap<Entry, (Height, u32)>,
     /// The indices that may lie or lose data. Without them, only invariant 1 is checked.
     pub faulty_indices: Option<BTreeSet<ValIndex>>,
     /// The indices that have lost a disk since a new height last became final.
@@ -71,7 +73,7 @@ impl LedgerHistory {
     }
 
     pub fn is_certified(&self, report_hash: &Hash) -> bool {
-        self.certified.iter().any(|entry| entry.report_hash == *report_hash)
+        self.certified.keys().any(|entry| entry.report_hash == *report_hash)
     }
 
     /// A floor keeps any time that a clock has shown.
@@ -118,9 +120,11 @@ impl LedgerHistory {
         require(is_signed, 1, || format!("block {height} has no quorum"))?;
         state.commit(&transition);
         for event in transition.events.iter().filter(|event| event.kind == EventKind::Certified) {
-            require(self.certified.insert(event.entry), 4, || {
-                describe(&event.entry, "is certified twice")
-            })?;
+            require(
+                self.certified.insert(event.entry, (height, event.index)).is_none(),
+                4,
+                || describe(&event.entry, "is certified twice"),
+            )?;
             self.check_holders(network.parameters(), &event.entry)?;
         }
         if self.faulty_indices.is_some() {
@@ -148,8 +152,8 @@ impl LedgerHistory {
             return Ok(());
         };
         let is_expired = matches!(state.get_status(entry), Status::Dropped | Status::Closed)
-            && entry.anchor_slot >= state.header().retained_start
-            && !self.certified.contains(entry);
+            && entry.anchor_slot >= state.header().get_complete_start()
+            && !self.certified.contains_key(entry);
         let assurers = &self.entries[entry].assurers;
         require(
             !is_expired || assurers.union(faulty).count() < state.parameters().quorum(),

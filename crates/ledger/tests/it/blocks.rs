@@ -236,7 +236,7 @@ fn snapshot_with_any_altered_byte_is_refused() {
 #[test]
 fn snapshot_with_a_huge_roster_is_refused() {
     let fixture = Fixture::new(6, 1 << 20);
-    let (bytes, base_hash) = (create_snapshot(&fixture).1.encode(), fixture.network.id());
+    let (bytes, base_hash) = (create_snapshot(&fixture).1.encode(), fixture.origin.base_hash);
     let encode_window = |records: &[ScheduleRecord]| {
         let mut chain_hash = base_hash;
         let records = Vec::from_iter(records.iter().map(|record| {

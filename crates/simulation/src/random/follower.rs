@@ -55,10 +55,14 @@ impl Follower {
 
     /// Requires that every retained, certified package is returned, and returns the number so far.
     pub async fn check_complete(&self, cluster: &Cluster, workload: &Workload) -> usize {
+        let certified = cluster.observer.ledger.lock().certified.clone();
         let list_skipped = |cluster: &Cluster| {
             let (packages, state) = (workload.list_retained(cluster, 0), self.state.lock());
-            let reports = packages.into_iter().map(|package| package.report.hash());
-            Vec::from_iter(reports.filter(|report| !state.returned.contains(report)))
+            let oldest_anchor = cluster.parameters().get_oldest_retained_anchor(cluster.get_slot());
+            let entries = certified.keys().filter(|entry| entry.anchor_slot >= oldest_anchor);
+            let reports = (packages.into_iter().map(|package| package.report.hash()))
+                .chain(entries.map(|entry| entry.report_hash.into()));
+            BTreeSet::from_iter(reports.filter(|report| !state.returned.contains(report)))
         };
         if !cluster.wait_until(MAX_DELAY_SLOTS, |cluster| list_skipped(cluster).is_empty()).await {
             for report in list_skipped(cluster) {
