@@ -27,7 +27,7 @@ impl Cluster {
         let intact_disk = host.has_unreadable_block.then(|| disk.snapshot());
         let store = self.open_disk(index, disk).expect("the node has opened the same disk");
         let stats = store.get_stats();
-        let summaries = self.list_retained_reports(&store);
+        let summaries = self.list_retained_reports(index, &store);
         let absent_count = summaries.iter().filter(|summary| !summary.has_shard).count() as u64;
 
         // The node's index still has a report whose unreadable head a new start does not find.
@@ -35,7 +35,9 @@ impl Cluster {
         if let Some(disk) = intact_disk {
             disk.restore_unreadable_blocks();
             let store = self.open_disk(index, disk).expect("the node has opened the same disk");
-            reports.extend(self.list_retained_reports(&store).iter().map(|each| each.report_hash));
+            reports.extend(
+                self.list_retained_reports(index, &store).iter().map(|each| each.report_hash),
+            );
         }
         reports.retain(|&report_hash| {
             let records = store.find(Key::Report(report_hash)).unwrap_or_default();
@@ -44,8 +46,9 @@ impl Cluster {
         DiskContent { stats, missing_shard_counts: absent_count..=reports.len() as u64 }
     }
 
-    fn list_retained_reports(&self, store: &Store) -> Vec<Summary> {
-        let oldest_anchor = self.parameters().get_oldest_retained_anchor(self.get_slot());
+    fn list_retained_reports(&self, index: HostIndex, store: &Store) -> Vec<Summary> {
+        let head = self.get_host(index).get_status().and_then(|status| status.ledger.head);
+        let oldest_anchor = head.map_or(0, |head| head.retained_start);
         store.list(oldest_anchor..Slot::MAX, None, None, usize::MAX).expect("the index is readable")
     }
 }

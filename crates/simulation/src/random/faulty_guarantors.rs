@@ -1,6 +1,6 @@
 //! Episodes in which unreliable hosts misuse their turn as guarantors, while all others are healthy.
 
-use std::{collections::BTreeSet, slice::from_ref};
+use std::slice::from_ref;
 
 use coreguard_client::PackageBuilder;
 use coreguard_protocol::{
@@ -133,17 +133,11 @@ pub async fn exceed_quota(
             cluster.observer.report(Violation::ExceededQuota { host, count, quota });
         }
     };
-    // A successor admits a quota of its own. Only those reports can reach two thirds through it.
-    let mut successor_reports = BTreeSet::new();
-    for &host in &successors {
-        let mut reports = select_stored(host);
-        check_count(host, reports.len(), successors.len());
-        successor_reports.append(&mut reports);
-    }
-    for host in honest_hosts {
-        let reports = select_stored(host);
-        check_count(host, reports.difference(&successor_reports).count(), 1);
-        check_count(host, reports.len(), 1 + successors.len());
+    // A successor may fill one quota before it takes over that of its predecessor.
+    for (hosts, quota_count) in [(successors, 2), (honest_hosts, 1)] {
+        hosts
+            .into_iter()
+            .for_each(|host| check_count(host, select_stored(host).len(), quota_count));
     }
     drop(peers);
     cluster.restart(pair).await;
