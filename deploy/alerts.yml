@@ -26,6 +26,11 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: This validator gets no new block, so it deletes nothing and takes no new schedule record. Run coreguard status.
+      - alert: CoreguardLedgerForked
+        expr: coreguard_ledger_conflict_height > 0
+        labels: { severity: critical }
+        annotations:
+          summary: A quorum has signed a block that conflicts with this validator's ledger. See "A fork of the ledger" in the operator guide.
       - alert: CoreguardSlotsNotClosing
         expr: coreguard_ledger_open_slots > 600 and coreguard_ledger_halted == 0
         for: 1h

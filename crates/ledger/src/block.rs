@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use coreguard_protocol::{
-    EpochIndex, Hash, NetworkId, Parameters, Public, RecordList, ScheduleRecord, Slot,
+    EpochIndex, Hash, NetworkId, Parameters, Public, RecordList, Schedule, ScheduleRecord, Slot,
     codec::{Decode, Encode},
 };
 
@@ -80,6 +80,11 @@ impl Header {
     pub fn get_proven_time(&self, parameters: &Parameters) -> Duration {
         let end_slot = parameters.get_epoch_start(self.voter_epoch.saturating_add(1));
         Duration::from_millis(self.time_ms).min(parameters.get_slot_start(end_slot))
+    }
+
+    /// Returns whether the final records are those with which `schedule` starts.
+    pub fn has_records_of(&self, schedule: &Schedule) -> bool {
+        schedule.compute_chain_hash(self.schedule_end_epoch) == Some(self.schedule_hash)
     }
 
     /// Returns the key by which heads are compared.
@@ -165,6 +170,6 @@ pub enum BlockError {
     Header,
     #[error("the certificate is not that of a quorum of the block's voters")]
     Certificate,
-    #[error("the snapshot's voters are not those that the schedule names")]
+    #[error("the snapshot's voters or records are not those of the schedule")]
     UnknownVoters,
 }

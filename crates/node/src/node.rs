@@ -184,7 +184,7 @@ impl Node {
             floor_keeper.clone(),
             &supervisor,
         );
-        ClockChecker::start(peers.clone(), schedule.clone(), &supervisor);
+        ClockChecker::start(peers.clone(), &supervisor);
 
         let cache_bytes = (settings.cache_mib as usize) << 20;
         let custody = Custody::start(

@@ -258,8 +258,7 @@ impl Client {
             };
             let header = &snapshot.header;
             let roster = schedule.get_epoch(header.voter_epoch)?.roster().clone();
-            if schedule.compute_chain_hash(header.schedule_end_epoch) != Some(header.schedule_hash)
-            {
+            if !header.has_records_of(&schedule) {
                 return None;
             }
             let mut state =

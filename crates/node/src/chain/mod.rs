@@ -49,6 +49,7 @@ use crate::{LedgerProbe, timing::Timing};
 pub struct Chain {
     pub schedule: Arc<Schedule>,
     pub offers: offers::Offers,
+    claim: schedule_sync::Claim,
     pub agreement: ClockAgreement,
     pub own_key: Public,
     pub timing: Timing,
@@ -74,6 +75,7 @@ impl Chain {
             timing: Timing::new(schedule.parameters()),
             schedule,
             offers: Default::default(),
+            claim: Default::default(),
             agreement: ClockAgreement::new(clock.clone()),
             own_key,
             ledger: Arc::default(),

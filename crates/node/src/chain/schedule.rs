@@ -13,10 +13,7 @@ use coreguard_recovery::{Recovery, RecoveryConfig, ScheduleFetcher};
 use coreguard_request::methods::{GetSchedule, GetScheduleRange, OfferSchedule};
 use coreguard_runtime::{Pool, run_blocking, run_durable_write};
 use rand::Rng;
-use tokio::{
-    sync::watch,
-    time::{Instant, sleep},
-};
+use tokio::time::{Instant, sleep};
 
 use super::{Chain, FloorKeeper, Peers, ScheduleLog};
 use crate::{
@@ -38,8 +35,6 @@ pub struct ScheduleFollower {
     pub(super) fetcher: ScheduleFetcher,
     pub(super) log: Arc<ScheduleLog>,
     pub(super) bootstrap_peers: Vec<PeerDetails>,
-    /// The last peer that has claimed further records, and their end.
-    pub(super) claim: watch::Sender<Option<(PeerDetails, EpochIndex)>>,
     /// Each admits one message at a time to the pool, and peers take turns. They are separate so
     /// that requests, which cost their sender nothing, delay no offer.
     reply_budget: MemoryBudget,
@@ -70,7 +65,6 @@ impl ScheduleFollower {
             fetcher: ScheduleFetcher::new(endpoint, schedule, TrafficClass::Background),
             log: Arc::new(log),
             bootstrap_peers,
-            claim: watch::Sender::default(),
             reply_budget: create_budget(),
             offer_budget: create_budget(),
         });

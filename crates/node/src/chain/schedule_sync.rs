@@ -11,22 +11,30 @@ use coreguard_recovery::ScheduleFetcher;
 use coreguard_runtime::{Backoff, Pool, run_blocking, run_durable_write};
 use futures::future::join_all;
 use rand::{Rng, seq::IndexedRandom};
-use tokio::time::{sleep, timeout};
+use tokio::{
+    sync::watch,
+    time::{sleep, timeout},
+};
 
-use super::{FloorKeeper, ScheduleFollower};
+use super::{Chain, FloorKeeper, ScheduleFollower};
 use crate::timing::CLOCK_CHECK_INTERVAL;
 
-/// Paces the search for a head while the clock or the head is unconfirmed.
+/// Paces the search for a head while the clock is unconfirmed, or the head is unconfirmed or old.
 const HEAD_BACKOFF: Backoff = Backoff::new(CLOCK_CHECK_INTERVAL, Duration::from_secs(4));
 
-impl ScheduleFollower {
-    /// Notes that `peer` claims records up to `end_epoch`.
-    pub(super) fn note_claim(&self, peer: &PeerDetails, end_epoch: EpochIndex) {
-        if end_epoch > self.peers.chain.schedule.end_epoch() {
+/// The last peer that has claimed further records, and their end.
+pub type Claim = watch::Sender<Option<(PeerDetails, EpochIndex)>>;
+
+impl Chain {
+    /// Notes that `peer` claims records up to `end_epoch`, which are then fetched.
+    pub fn note_claim(&self, peer: &PeerDetails, end_epoch: EpochIndex) {
+        if end_epoch > self.schedule.end_epoch() {
             self.claim.send_replace(Some((peer.clone(), end_epoch)));
         }
     }
+}
 
+impl ScheduleFollower {
     /// A validator with a head knows a recent roster. Unknown validators must not overrule that.
     fn get_fetcher(&self) -> ScheduleFetcher {
         let mut fetcher = self.fetcher.clone();
@@ -34,9 +42,9 @@ impl ScheduleFollower {
         fetcher
     }
 
-    /// Fetches the records that peers claim, and those that the head has from a snapshot.
+    /// Fetches the records that peers claim, and those of the head that the disk has lost.
     pub(super) async fn follow_claims(self: Arc<Self>) {
-        let (chain, mut claims) = (&self.peers.chain, self.claim.subscribe());
+        let (chain, mut claims) = (&self.peers.chain, self.peers.chain.claim.subscribe());
         loop {
             let is_claimed = timeout(CLOCK_CHECK_INTERVAL, claims.changed()).await.is_ok();
             let claim = claims.borrow_and_update().clone().filter(|_| is_claimed);
@@ -61,7 +69,7 @@ impl ScheduleFollower {
             offers.0.retain(|signed| signed.record.first_epoch < head.schedule_end_epoch);
             let extended = Schedule::clone(&chain.schedule);
             extended.extend(offers.clone()).is_ok()
-                && has_records_of(&extended, &head)
+                && head.has_records_of(&extended)
                 && chain.schedule.extend(offers).is_ok()
         })
         .await
@@ -99,7 +107,10 @@ impl ScheduleFollower {
         loop {
             sleep(HEAD_BACKOFF.get_delay(retry_index, chain.own_key)).await;
             let mut heads = Vec::from_iter(chain.get_ledger_head());
-            if chain.agreement.is_confirmed() && chain.ledger.holdings.lock().is_head_confirmed() {
+            let is_current = chain.ledger.with_holdings(|holdings, state| {
+                holdings.is_head_confirmed() && chain.now() < state.get_halt_time()
+            });
+            if chain.agreement.is_confirmed() && is_current == Some(true) {
                 retry_index = 0;
             } else {
                 retry_index += 1;
@@ -113,7 +124,7 @@ impl ScheduleFollower {
                     return;
                 }
             } else if let Some(head) =
-                heads.iter().find(|head| has_records_of(&chain.schedule, head))
+                heads.iter().find(|head| head.has_records_of(&chain.schedule))
             {
                 checked_hash = Some(head.schedule_hash);
             }
@@ -133,11 +144,11 @@ impl ScheduleFollower {
     /// Returns the unverified head of `peer`. If that proves a later time, it raises the floor.
     async fn poll_head(&self, peer: &PeerDetails, floor_keeper: &FloorKeeper) -> Option<Header> {
         let (chain, claimed) = (&self.peers.chain, self.fetcher.fetch_claimed_header(peer).await?);
-        self.note_claim(peer, claimed.schedule_end_epoch);
-        if has_records_of(&chain.schedule, &claimed)
+        chain.note_claim(peer, claimed.schedule_end_epoch);
+        if claimed.has_records_of(&chain.schedule)
             && claimed.get_proven_time(chain.parameters()) > chain.now() + MAX_CLOCK_SKEW
             && let Some(head) = self.fetcher.fetch_verified_head(peer).await
-            && has_records_of(&chain.schedule, &head.header)
+            && head.header.has_records_of(&chain.schedule)
         {
             floor_keeper.raise_floor(&head.header);
         }
@@ -157,7 +168,7 @@ impl ScheduleFollower {
             let old = old.clone();
             move || {
                 // The records that the head confirms are kept, and name the validators to ask.
-                let confirmed = head.filter(|head| has_records_of(&old, head));
+                let confirmed = head.filter(|head| head.has_records_of(&old));
                 Arc::new(old.copy_until(confirmed.map_or(0, |head| head.schedule_end_epoch)))
             }
         })
@@ -169,7 +180,7 @@ impl ScheduleFollower {
         }
         let new = fetcher.schedule;
         let Some(first_epoch) = old.find_difference(&new) else { return false };
-        if head.is_some_and(|head| !has_records_of(&new, &head)) {
+        if head.is_some_and(|head| !head.has_records_of(&new)) {
             return false;
         }
         let result = run_durable_write(move || log.replace_records(&new)).await;
@@ -181,8 +192,4 @@ impl ScheduleFollower {
         );
         result.is_ok()
     }
-}
-
-fn has_records_of(schedule: &Schedule, head: &Header) -> bool {
-    schedule.compute_chain_hash(head.schedule_end_epoch) == Some(head.schedule_hash)
 }

@@ -221,8 +221,11 @@ impl Driver {
     }
 
     fn import_update(&mut self, update: Update) -> Result<(), BlockError> {
+        // A state needs the final records. One of another branch could otherwise change them.
         let get_roster = |header: &Header| {
-            let epoch = self.ledger.handles.peers.chain.get_epoch(header.voter_epoch);
+            let schedule = &self.ledger.handles.peers.chain.schedule;
+            let epoch =
+                schedule.get_epoch(header.voter_epoch).filter(|_| header.has_records_of(schedule));
             Ok(epoch.ok_or(BlockError::UnknownVoters)?.roster().clone())
         };
         match update {

@@ -80,6 +80,9 @@ impl Ledger {
         let (position, hash) = head.unwrap_or_default();
         let update: Update =
             self.query_peer(peer, &Request::GetUpdate(position, hash), MAX_REPLY_LEN).await?;
+        if let Update::Snapshot(snapshot) = &update {
+            self.handles.peers.chain.note_claim(peer, snapshot.header.schedule_end_epoch);
+        }
         if let Update::Authority(update) = &update {
             self.confirm_halt(update).await?;
         }

@@ -200,6 +200,7 @@ impl Backend {
             ("ledger_height", "The height of this validator's head", ledger.height),
             ("ledger_age_seconds", "Time since that block", ledger.age_ms / 1_000),
             ("ledger_halted", "1 while no block has arrived for five intervals and 15 s", ledger.is_halted.into()),
+            ("ledger_conflict_height", "Where a quorum has signed a conflicting block, or 0", status.ledger.conflict_height.unwrap_or(0)),
             ("ledger_round", "Failed rounds of the next block", status.ledger.round.into()),
             ("ledger_open_slots", "Anchor slots that are open on any core", status.slot.saturating_sub(ledger.first_open_slot).into()),
             ("ledger_retained_slot", "The first anchor slot that is retained", ledger.first_retained_slot.into()),

@@ -419,22 +419,31 @@ fn client_does_not_take_a_record_that_only_one_running_validator_has() {
     });
 }
 
-/// All validators but the first lose a final record, and get another one from the same authority.
+/// All validators but the first lose a final record, and make another one of the same authority final.
+/// Either branch of that fork may be the longer one.
 #[test]
 fn confirmed_record_never_changes() {
-    for validator_count in [6, 9] {
+    for (validator_count, missed_slots, epoch_count) in [(6, 2, 50), (6, 20, 50), (9, 20, 200)] {
         run_with(build_config(validator_count), async |cluster| {
             let peers = 1..validator_count;
             cluster.append_record(100, |_| {});
             cluster.publish_schedule().await;
-            cluster.wait_slots(5).await;
+            cluster.wait_slots(8).await;
             cluster.kill(cluster.list_hosts());
             peers.clone().for_each(|host| cluster.wipe_disk(host));
             cluster.restart(peers.clone()).await;
-            peers.for_each(|host| append_signed(get_schedule(cluster, host), 50, |_| {}));
+            peers
+                .clone()
+                .for_each(|host| append_signed(get_schedule(cluster, host), epoch_count, |_| {}));
+            cluster.wait_slots(missed_slots).await;
             cluster.restart([0]).await;
-            restart_exited(cluster, 10).await;
+            assert_eq!(restart_exited(cluster, 10).await, [0; 0]);
             assert!(has_true_records(cluster, 0), "a confirmed record has changed");
+            assert!(
+                peers
+                    .into_iter()
+                    .all(|host| get_schedule(cluster, host).end_epoch() == 2 + epoch_count)
+            );
         });
     }
 }
