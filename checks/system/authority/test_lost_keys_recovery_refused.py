@@ -30,7 +30,9 @@ def test_lost_keys_recovery_refused(cluster, validator_count, lost_count):
     for node in cluster.nodes[:lost_count]:
         node.stop()
     for index in range(lost_count):
-        cluster.replace_validator(index, f'lost_predecessor = "{cluster.nodes[index].keys["ed25519"]}"')
+        cluster.replace_validator(
+            index, f'lost_predecessor = "{cluster.nodes[index].keys["ed25519"]}"'
+        )
     require(wait_until(lambda: all(node.is_listening() for node in cluster.nodes), 30), "no start")
     result = run_recovery(cluster)
     if match := re.search(r"again in (\d+) s", result.stderr):
@@ -49,5 +51,7 @@ def test_lost_keys_recovery_refused(cluster, validator_count, lost_count):
     for path in (old_path, new_path):
         is_equal, result = cluster.fetch_file(path.name)
         assert is_equal, result.last_error
-        result = cluster.run_client("proof", "--receipt", f"{path}.receipt", "--output", f"{path}.proof")
+        result = cluster.run_client(
+            "proof", "--receipt", f"{path}.receipt", "--output", f"{path}.proof"
+        )
         assert result.status == 0, result.last_error

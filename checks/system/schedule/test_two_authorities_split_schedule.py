@@ -29,7 +29,9 @@ def submit_packages(cluster, first_slot, nodes):
     results = {package_hash: each.result().get("result") for package_hash, each in replies.items()}
     for package_hash, result in results.items():
         if result:
-            (cluster.directory / f"{package_hash}.receipt").write_bytes(b64decode(result["receipt"]))
+            (cluster.directory / f"{package_hash}.receipt").write_bytes(
+                b64decode(result["receipt"])
+            )
     return [package_hash for package_hash, result in results.items() if result]
 
 
