@@ -139,9 +139,9 @@ impl Ledger {
             let ahead = Vec::from_iter(
                 claims.iter().filter(|(_, claim)| **claim > position).map(|(key, _)| *key),
             );
-            // A peer can lose the head that it has claimed, so it is asked again.
-            claims.retain(|_, claim| *claim <= position);
-            if !ahead.is_empty() {
+            // A peer can lose the head that it has claimed, so one at a time is asked again.
+            if let Some(key) = ahead.iter().choose(&mut rng) {
+                claims.remove(key);
                 self.request_sync(ahead);
             }
             sleep(POLL_RETRY_DELAY).await;

@@ -48,7 +48,9 @@ impl FinalFollower {
             Vec::from_iter(retained.filter(|each| returned.binary_search(each).is_err()))
         };
         if !cluster.wait_until(MAX_DELAY_SLOTS, |cluster| list_skipped(cluster).is_empty()).await {
-            report(format!("follow_ledger skips {:?}", list_skipped(cluster)));
+            let skipped = list_skipped(cluster).into_iter().map(|(height, index, _)| (height, index));
+            let (skipped, count) = (Vec::from_iter(skipped), self.returned.lock().len());
+            report(format!("follow_ledger has returned {count} packages, but not {skipped:?}"));
         }
         let returned = self.returned.lock().clone();
         let certified = cluster.observer.ledger.lock().certified.clone();
@@ -74,6 +76,7 @@ async fn follow_ledger(
     let mut cursor =
         LedgerCursor::new(client.schedule().network(), PackageFilter { cores, builder: None }, 0);
     'cursors: loop {
+        tracing::debug!(?cursor, "resuming");
         cursor = cursor.to_string().parse().expect("a cursor's text is valid");
         let mut follower = client.follow_ledger(cursor).expect("the cursor is of this network");
         for _ in 0..RESUME_INTERVAL {
