@@ -48,7 +48,8 @@ impl FinalFollower {
             Vec::from_iter(retained.filter(|each| returned.binary_search(each).is_err()))
         };
         if !cluster.wait_until(MAX_DELAY_SLOTS, |cluster| list_skipped(cluster).is_empty()).await {
-            let skipped = list_skipped(cluster).into_iter().map(|(height, index, _)| (height, index));
+            let skipped =
+                list_skipped(cluster).into_iter().map(|(height, index, _)| (height, index));
             let (skipped, count) = (Vec::from_iter(skipped), self.returned.lock().len());
             report(format!("follow_ledger has returned {count} packages, but not {skipped:?}"));
         }

@@ -6,7 +6,7 @@ use std::slice::from_ref;
 
 use coreguard_client::{Client, Source, Verdict};
 use coreguard_protocol::{
-    AddressAnnouncement, ChainView, EpochIndex, Signature, Slot, codec, get_group_quota,
+    AddressAnnouncement, ChainView, CoreBudget, EpochIndex, Signature, Slot, codec,
     messages::{HandoverReply, kind},
 };
 use coreguard_simulation::{
@@ -178,7 +178,9 @@ fn group_that_exceeds_its_quota_does_not_keep_a_replaced_validator() {
         let successor = cluster.replace_validator(hosts[0], 100);
         cluster.publish_schedule().await;
         cluster.restart([successor]).await;
-        let quota = get_group_quota(&cluster.parameters().get_rotation(slot));
+        let quota = CoreBudget::find(&*cluster.schedule, slot)
+            .unwrap()
+            .get_group_report_limit(&cluster.parameters().get_rotation(slot));
         let forgeries = Vec::from_iter(
             (0..3 * quota).map(|_| cluster.forge(&template, RepeatedKey::SegmentsRoot, pair, slot)),
         );
