@@ -290,7 +290,9 @@ impl Synchronizer {
                 );
                 if is_storable {
                     let is_early = position.anchor_slot < chain.ledger.get_first_block_slot();
-                    unclaimed.extend((is_early && !is_inherited).then_some(position));
+                    let may_be_excluded =
+                        !is_inherited || position.anchor_slot < catalog.unclaimed.excluded_end;
+                    unclaimed.extend((is_early && may_be_excluded).then_some(position));
                     selected.push(guarantee);
                 }
             }

@@ -56,7 +56,10 @@ impl Synchronizer {
     pub(super) async fn walk_events(self: Arc<Self>) {
         self.wait_for_index().await;
         let Cursor { cores, compared_end } = mem::take(&mut *self.custody.saved_cursor.lock());
-        self.custody.progress.extend_coverage(compared_end, compared_end);
+        // An earlier release may have saved a slot by a clock that was ahead.
+        if compared_end <= self.chain.get_current_slot() {
+            self.custody.progress.extend_coverage(compared_end, compared_end);
+        }
         let mut cores = Vec::from_iter(cores.into_iter().map(|cursor| CoreWalk {
             event_count: cursor.event_count,
             unread: cursor.unchecked.into_iter().filter(|range| !range.is_empty()).collect(),
@@ -118,9 +121,9 @@ impl Walker {
         }
         let mut has_read = Ok(false);
         if is_sweep_due || self.has_unread_events() || !self.absent.is_empty() {
+            let pool = if is_sweep_due { Pool::Background } else { Pool::Short };
             (has_read, self) =
-                run_blocking(Pool::Background, move || (self.read_events(is_sweep_due), self))
-                    .await;
+                run_blocking(pool, move || (self.read_events(is_sweep_due), self)).await;
             if let Err(error) = self.copy_absent().await.and(has_read) {
                 tracing::debug!(%error, "cannot compare the store with the ledger's events");
             }
@@ -153,24 +156,31 @@ impl Walker {
     /// Compares the last unread events of each core with the store, and returns whether it could read
     /// any. It blocks on the disk.
     fn read_events(&mut self, is_sweep_due: bool) -> Result<bool, RequestError> {
-        let (core_count, mut events) = (self.cores.len() as u64, Vec::new());
-        let mut read_ranges = Vec::new();
-        let has_capacity = self.absent.len() < MAX_ABSENT_COUNT;
+        let Synchronizer { custody, inventory, chain, .. } = &*self.synchronizer;
+        let (core_count, has_capacity) =
+            (self.cores.len() as u64, self.absent.len() < MAX_ABSENT_COUNT);
+        let (mut events, mut swept_events, mut read_ranges) = (Vec::new(), Vec::new(), Vec::new());
         for core in (0..core_count as CoreIndex).filter(|_| has_capacity) {
             let CoreWalk { event_count, unread, sweep_end } = &mut self.cores[usize::from(core)];
-            let mut read_suffix = |indices, max_count: u64| {
-                self.synchronizer.read_suffix(core, indices, max_count / core_count, &mut events)
+            let read_suffix = |indices, max_count: u64, events: &mut _| {
+                self.synchronizer.read_suffix(core, indices, max_count / core_count, events)
             };
             // A range that ends with a missing event waits until peers have supplied that.
             let mut ranges = unread.iter().rev().cloned();
-            let read = ranges.find_map(|indices| read_suffix(indices, EVENTS_PER_STEP));
+            let read =
+                ranges.find_map(|indices| read_suffix(indices, EVENTS_PER_STEP, &mut events));
             read_ranges.extend(read.map(|indices| (core, indices)));
             if is_sweep_due && unread.is_empty() {
                 let end = Some(*sweep_end).filter(|&end| end > 0).unwrap_or(*event_count);
-                *sweep_end = read_suffix(0..end, EVENTS_PER_SWEEP_STEP).unwrap_or_default().start;
+                let swept = read_suffix(0..end, EVENTS_PER_SWEEP_STEP, &mut swept_events);
+                *sweep_end = swept.unwrap_or_default().start;
             }
         }
-        self.compare_events(events)?;
+        let certified = events.iter().filter(|(_, event)| event.kind == EventKind::Certified);
+        let certified = Vec::from_iter(certified.map(|(_, event)| get_position(&event.entry)));
+        inventory.verdicts.lock().remove_certified(&certified);
+        custody.catalog.unclaimed.remove_certified(certified, chain.get_retained_start());
+        self.compare_events([events, swept_events].concat())?;
         let has_read = !read_ranges.is_empty();
         for (core, indices) in read_ranges {
             self.cores[usize::from(core)].unread.remove(indices);
@@ -180,7 +190,7 @@ impl Walker {
 
     /// Updates `absent` by `events` and by the store. It blocks on the disk.
     fn compare_events(&mut self, events: Vec<(u64, Event)>) -> Result<(), RequestError> {
-        let Synchronizer { custody, inventory, chain, .. } = &*self.synchronizer;
+        let Synchronizer { custody, chain, .. } = &*self.synchronizer;
         let mut certified = self.absent.clone();
         let mut pending = BTreeMap::<Entry, u64>::new();
         for (index, Event { kind, entry, .. }) in events {
@@ -197,7 +207,6 @@ impl Walker {
         }
         let retained_start = ListPosition::from_slot(chain.get_retained_start());
         let certified = certified.split_off(&retained_start);
-        inventory.verdicts.lock().remove_uncertified(certified.keys());
         let positions = certified.keys().copied().chain(pending.keys().map(get_position));
         let absent = custody.catalog.select_absent(positions.collect())?;
         self.absent = certified.into_iter().filter(|(key, _)| absent.contains(key)).collect();
@@ -245,8 +254,12 @@ impl Walker {
         });
         let cursor = Cursor { cores: cores.collect(), compared_end };
         let save = move || {
-            custody.catalog.unclaimed.expire(custody.chain.get_retained_start())?;
-            cursor.save(&custody.catalog.store)
+            cursor.save(&custody.catalog.store)?;
+            let chain = &custody.chain;
+            match chain.get_retained_start() >= chain.ledger.get_first_block_slot() {
+                true => custody.catalog.unclaimed.remove_log(),
+                false => Ok(()),
+            }
         };
         // A failure only makes the next start repeat some events.
         if let Err(error) = run_blocking(Pool::Background, save).await {

@@ -38,7 +38,8 @@ impl Synchronizer {
                 let is_confirmed = self.chain.ledger.holdings.lock().is_head_confirmed();
                 if progress.get_synced_end() < recent_start
                     && (is_ledger_current() || !is_confirmed)
-                    && self.peers.count_connections().live_count >= parameters.quorum()
+                    && (self.peers.count_connections().live_count >= parameters.quorum()
+                        || self.chain.get_ledger_head().is_none())
                     && Instant::now() < wait_end
                 {
                     continue;

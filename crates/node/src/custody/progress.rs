@@ -70,8 +70,7 @@ impl SyncProgress {
 
     /// Returns whether a guarantee anchored in `anchors` that is not stored can be called unknown.
     pub fn is_synced(&self, anchors: Range<Slot>, current_slot: Slot) -> bool {
-        // An earlier release may have saved a cursor by a clock that was ahead.
-        (anchors.end..=current_slot).contains(&self.get_synced_end())
+        anchors.end <= self.get_synced_end()
             || anchors.start >= self.get_first_synced_anchor(current_slot)
     }
 

@@ -136,13 +136,11 @@ impl Verdicts {
         }
     }
 
-    /// Forgets the verdicts that were reached while the `certified` reports were pending.
-    pub fn remove_uncertified<'a>(&mut self, certified: impl Iterator<Item = &'a ListPosition>) {
+    /// Forgets the verdicts that were reached before a quorum held the `certified` reports.
+    pub fn remove_certified(&mut self, certified: &[ListPosition]) {
         for position in certified {
-            if self.get(*position) == Some(Verdict::Pending) {
-                self.entries.remove(position);
-                self.retries.remove(position);
-            }
+            self.entries.remove(position);
+            self.retries.remove(position);
         }
     }
 
@@ -225,6 +223,10 @@ impl Synchronizer {
                 return true;
             };
             self.inventory.verdicts.lock().update(position, verdict, self.chain.timing.slot);
+            // `certified` may have passed the certification of a pending report since the lookup.
+            if self.custody.catalog.find_outcome(&self.ledger, position).is_none() {
+                self.inventory.verdicts.lock().remove_certified(&[position]);
+            }
             false
         });
         positions

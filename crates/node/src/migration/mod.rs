@@ -38,8 +38,9 @@ pub fn load_compared_end(files: &StateFiles) -> Option<(Slot, Bytes)> {
     Some((first_undecided.into_iter().chain(unswept_start).fold(closed_end, Slot::min), checkpoint))
 }
 
-/// Returns the stored reports that an earlier release has withdrawn or quarantined.
-fn load_unclaimed(files: &StateFiles) -> Result<Positions, Error> {
+/// Returns the end of the anchor slots that an earlier release has closed, and the stored reports that
+/// it has withdrawn or quarantined.
+fn load_exclusions(files: &StateFiles) -> Result<(Slot, Positions), Error> {
     if let (Err(error @ Error::Io { .. }), Ok(None) | Err(_))
     | (Ok(None) | Err(_), Err(error @ Error::Io { .. })) =
         (files.read_state(CLOSURE_STATE), files.read_state(CHECKPOINT_STATE))
@@ -52,8 +53,9 @@ fn load_unclaimed(files: &StateFiles) -> Result<Positions, Error> {
     let closure = load_state::<Closure>(files, CLOSURE_STATE)
         .or_else(|| Some(load_state::<Checkpoint>(files, CHECKPOINT_STATE)?.0));
     let mut positions: Positions = load_state(files, QUARANTINE_STATE).unwrap_or_default();
-    positions.extend(closure.into_iter().flat_map(|(.., withdrawn)| withdrawn));
-    Ok(positions)
+    let (closed_end, _, withdrawn) = closure.unwrap_or_default();
+    positions.extend(withdrawn);
+    Ok((closed_end, positions))
 }
 
 /// Returns a slot that the last run has reached, if only releases before 0.2.0, which saved no time

@@ -171,7 +171,7 @@ fn shards_that_an_earlier_release_has_withdrawn_or_quarantined_are_not_held() {
         remove_ledger(cluster).await;
         let package = certify_small(cluster, 0).await;
         cluster.wait_slots(20).await;
-        cluster.kill(0..3);
+        cluster.kill(0..4);
         cluster.wait_slots(1).await;
         let (anchor_slot, report_hash) = (package.signed.anchor_slot, package.report.hash());
         let positions = vec![ListPosition { anchor_slot, report_hash }];
@@ -180,10 +180,11 @@ fn shards_that_an_earlier_release_has_withdrawn_or_quarantined_are_not_held() {
             (0, "closed-slots", codec::encode(&closure)),
             (1, "checkpoint", codec::encode(&(&closure, None::<u32>, Vec::<u8>::new()))),
             (2, "quarantined-reports", codec::encode(&positions)),
+            (3, "quarantined-reports", codec::encode(&positions)),
         ] {
             cluster.open_store(host).files().write_state(name, &value).unwrap();
         }
-        cluster.restart(0..3).await;
-        check_unclaimed(cluster, &[0, 1, 2], &package).await;
+        cluster.restart(0..4).await;
+        check_unclaimed(cluster, &[0, 1, 2, 3], &package).await;
     });
 }
