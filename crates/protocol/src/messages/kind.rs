@@ -84,10 +84,6 @@ pub const EXCHANGE_ADDRESSES: u8 = 224;
 pub const LEDGER: u8 = 226;
 /// `-> SurveyRequest`, `<- len++[ListPosition]` in ascending order.
 pub const SURVEY_KEY: u8 = 225;
-/// `-> SealRequest`, `<- Seal`.
-pub const GET_SEAL: u8 = 214;
-/// `-> SlotListsRequest`, `<- [SlotList]`.
-pub const GET_SLOT_LISTS: u8 = 215;
 /// `-> PackageRequest`, `<- Work-Package`.
 pub const GET_PACKAGE: u8 = 247;
 
@@ -114,10 +110,6 @@ pub const CHECK_MAY_STOP: u8 = 236;
 pub const FINISH_HANDOVER: u8 = 237;
 /// `-> FIN`, `<- FormerHolders`.
 pub const GET_FORMER_HOLDERS: u8 = 238;
-/// `-> Slot ++ Slot`, `<- len++[ListPosition]`: the stored reports of that range that lack their shard.
-pub const LIST_MISSING_SHARDS: u8 = 239;
-/// `-> [ListPosition]`, `<- len++[Bool]`: whether the acceptor has counted a quorum of holders.
-pub const CHECK_CERTIFIED: u8 = 243;
 
 /// `-> SharePlan`, `-> Work-Package`, then what the plan says; `<- ReportSignature`.
 pub const SHARE_PACKAGE: u8 = 244;
