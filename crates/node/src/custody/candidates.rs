@@ -52,6 +52,8 @@ struct Candidate {
     retry: Option<(Instant, Slot)>,
     /// Whether its group's quota has refused it although a predecessor holds it.
     is_over_quota: bool,
+    /// Whether its slot is complete without it, because two thirds deny it or the quota refuses it.
+    is_dispensable: bool,
 }
 
 fn list_keys(entry: &Entry) -> [GuaranteeKey; 3] {
@@ -84,11 +86,11 @@ impl Candidates {
             .any(|(entry, each)| each.event_index.is_none() && anchors.contains(&entry.anchor_slot))
     }
 
-    /// Returns the first anchor slot with a candidate that awaits its first poll.
-    pub(super) fn find_first_unpolled(&self) -> Option<Slot> {
+    /// Returns the first anchor slot with a candidate that may still have to be stored.
+    pub(super) fn find_first_needed(&self) -> Option<Slot> {
         let table = self.0.lock();
-        let unpolled = table.entries.iter().filter(|(_, each)| each.retry.is_none());
-        unpolled.map(|(entry, _)| entry.anchor_slot).min()
+        let needed = table.entries.iter().filter(|(_, each)| !each.is_dispensable);
+        needed.map(|(entry, _)| entry.anchor_slot).min()
     }
 
     pub(super) fn list_sources(&self) -> Vec<(Entry, Option<u64>)> {
@@ -100,7 +102,10 @@ impl Candidates {
         if let Some(candidate) = entries.get_mut(&entry) {
             candidate.event_index = event_index.or(candidate.event_index);
         } else if entries.len() < MAX_CANDIDATE_COUNT {
-            entries.insert(entry, Candidate { event_index, retry: None, is_over_quota: false });
+            entries.insert(
+                entry,
+                Candidate { event_index, retry: None, is_over_quota: false, is_dispensable: false },
+            );
             list_keys(&entry).into_iter().for_each(|key| *key_counts.entry(key).or_default() += 1);
         }
     }
@@ -123,9 +128,17 @@ impl Candidates {
         due.into_iter().take(MAX_REQUESTED_POSITIONS).map(|(_, entry)| entry).collect()
     }
 
-    fn defer(&self, entry: &Entry, slot_duration: Duration, is_refused: bool) {
-        if let Some(Candidate { retry, is_over_quota, .. }) = self.0.lock().entries.get_mut(entry) {
-            *is_over_quota |= is_refused;
+    fn defer(
+        &self,
+        entry: &Entry,
+        slot_duration: Duration,
+        is_over_quota: bool,
+        is_dispensable: bool,
+    ) {
+        if let Some(candidate) = self.0.lock().entries.get_mut(entry) {
+            candidate.is_over_quota |= is_over_quota;
+            candidate.is_dispensable = is_dispensable;
+            let retry = &mut candidate.retry;
             let delay_slots = retry.map_or(1, |(_, slots)| MAX_RETRY_SLOTS.min(2 * slots));
             *retry = Some((Instant::now() + slot_duration * delay_slots, delay_slots));
         }
@@ -171,13 +184,12 @@ impl Synchronizer {
     pub(super) async fn admit_candidates(&self, entries: Vec<Entry>) -> Result<bool, RequestError> {
         let (parameters, candidates) = (self.chain.parameters(), &self.custody.candidates);
         let mut absent = BTreeSet::from_iter(entries.iter().map(get_position));
-        let (mut refuted, mut refused) = (BTreeSet::new(), BTreeSet::new());
+        let [mut inherited, mut refuted, mut refused] = [const { BTreeSet::new() }; 3];
         let result = async {
             absent = self.select_absent(absent.clone()).await?;
             let positions = Vec::from_iter(absent.iter().copied());
             let (peers, tallies) = self.count_holders(&positions).await;
-            let (mut admitted, mut inherited) = (Vec::new(), BTreeSet::new());
-            let mut sources = BTreeSet::new();
+            let (mut admitted, mut sources) = (Vec::new(), BTreeSet::new());
             for (position, tally) in positions.into_iter().zip(tallies) {
                 if tally.is_inherited || tally.holders.len() >= parameters.confirmation_threshold()
                 {
@@ -193,7 +205,7 @@ impl Synchronizer {
             let guarantees = self.copy_guarantees(sources, &admitted).await;
             let supplied = BTreeSet::from_iter(guarantees.iter().map(ListPosition::from));
             let guarantees = self.select_storable(guarantees, inherited.clone()).await?;
-            refused = &supplied & &inherited;
+            refused = supplied;
             guarantees.iter().for_each(|guarantee| _ = refused.remove(&guarantee.into()));
             let stored = self.store_guarantees(Origin::Admitted, guarantees).await?;
             self.refresh_inventory().await?;
@@ -209,7 +221,13 @@ impl Synchronizer {
                 candidates.remove(&entry);
             } else {
                 candidates.insert(entry, None);
-                candidates.defer(&entry, parameters.slot_duration(), refused.contains(&position));
+                let is_refused = refused.contains(&position);
+                candidates.defer(
+                    &entry,
+                    parameters.slot_duration(),
+                    is_refused && inherited.contains(&position),
+                    is_refused || refuted.contains(&position),
+                );
             }
         }
         result

@@ -107,7 +107,7 @@ impl State {
     fn summarize(&self, verdicts: &Verdicts) -> Summary {
         let unrecoverable_count = verdicts.count_matching(0..Slot::MAX, Verdict::is_unrecoverable);
         let first_missing = self.missing_counts.iter().find(|&(&slot, &count)| {
-            count > verdicts.count_matching(slot..slot + 1, Verdict::is_proven_unrecoverable)
+            count > verdicts.count_matching(slot..slot + 1, Verdict::allows_completeness)
         });
         Summary {
             missing_count: self.total_count.saturating_sub(unrecoverable_count),
@@ -182,12 +182,12 @@ impl Synchronizer {
         // A pass refreshes the inventory before it publishes its progress, so that is read first.
         let (closed_end, synced_start) =
             (progress.get_closed_end(), progress.get_first_synced_anchor(slot));
-        let first_unpolled = self.custody.candidates.find_first_unpolled().unwrap_or(Slot::MAX);
+        let first_needed = self.custody.candidates.find_first_needed().unwrap_or(Slot::MAX);
         let summary = self.inventory.state.lock().summary;
         let unsynced_end = summary.map_or(Slot::MAX, |_| synced_start).min(slot.saturating_add(1));
         let summary = summary.unwrap_or_default();
         CustodyStatus {
-            complete_anchor_end: (closed_end.min(first_unpolled))
+            complete_anchor_end: (closed_end.min(first_needed))
                 .max(self.chain.get_retained_start())
                 .min(summary.first_missing_anchor),
             unsynced_slot_count: unsynced_end.saturating_sub(oldest_anchor),

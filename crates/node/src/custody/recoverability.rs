@@ -68,7 +68,12 @@ impl Verdict {
         self == Self::NeedsFormerHolders || self.is_proven_unrecoverable()
     }
 
-    /// Returns whether the shard's slot is complete without it, even if every former holder returns.
+    /// Returns whether the shard's slot is complete without it. A pending report may have a receipt.
+    pub fn allows_completeness(self) -> bool {
+        self != Self::Pending && self.is_proven_unrecoverable()
+    }
+
+    /// Returns whether the shard is no backlog, even if every former holder returns.
     pub fn is_proven_unrecoverable(self) -> bool {
         matches!(self, Self::InvalidEncoding | Self::HandoverOnly | Self::Pending)
             || self.rules_out_handover()

@@ -130,6 +130,26 @@ fn validator_that_cannot_decide_a_report_calls_only_other_packages_unknown() {
     });
 }
 
+/// The receipt has seven assurers. Two stop, and the others do not say that they hold it.
+#[test]
+fn validator_is_not_complete_while_it_may_lack_a_pending_package() {
+    run_with(build_config(9), async |cluster| {
+        let others = list_non_guarantors(cluster, 0);
+        halt_ledger(cluster);
+        cluster.kill(others[..2].to_vec());
+        let package = certify_small(cluster, 0).await;
+        cluster.kill(others[2..4].to_vec());
+        cluster.wait_slots(10).await;
+        cluster.list_hosts().for_each(|host| cluster.stall_replies(host, &[kind::CHECK_SHARDS]));
+        cluster.restart(others[..2].to_vec()).await;
+        cluster.wait_slots(30).await;
+        let (status, slot) =
+            (cluster.get_host(others[0]).get_status().unwrap(), package.signed.anchor_slot);
+        assert!(status.ledger.head.unwrap().closed_end > slot);
+        assert_eq!(status.custody.complete_anchor_end, slot);
+    });
+}
+
 /// Starts the ledger, and requires that `hosts` serve the shards of `package` but support no receipt.
 async fn check_unclaimed(cluster: &mut Cluster, hosts: &[HostIndex], package: &Arc<TestPackage>) {
     resume_ledger(cluster);
