@@ -86,7 +86,7 @@ fn receipt_whose_assurers_never_state_is_certified_through_repair() {
             cluster.kill(others[..2].to_vec());
             let package = certify_small(cluster, 0).await;
             cluster.kill(others[2..4].to_vec());
-            cluster.wait_slots(10).await;
+            cluster.wait_slots(20).await;
             resume_ledger(cluster);
             // The entry is then found only by the event that its slot has closed.
             for host in cluster.list_hosts().filter(|_| !has_listings) {
@@ -139,7 +139,7 @@ fn validator_is_not_complete_while_it_may_lack_a_pending_package() {
         cluster.kill(others[..2].to_vec());
         let package = certify_small(cluster, 0).await;
         cluster.kill(others[2..4].to_vec());
-        cluster.wait_slots(10).await;
+        cluster.wait_slots(20).await;
         cluster.list_hosts().for_each(|host| cluster.stall_replies(host, &[kind::CHECK_SHARDS]));
         cluster.restart(others[..2].to_vec()).await;
         cluster.wait_slots(30).await;
