@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 
 use coreguard_coding::Shard;
 use coreguard_protocol::{
-    Hash, Package, SegmentTreeRoot, Slot, VerifiedGuarantee, WorkPackageHash,
+    Hash, Package, SegmentTreeRoot, VerifiedGuarantee, WorkPackageHash,
     messages::{GuaranteeKey, ListPosition, ListRequest, MAX_LISTED_GUARANTEES, ShardRequest},
 };
 

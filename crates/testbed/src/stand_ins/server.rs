@@ -10,7 +10,7 @@ use coreguard_network::{Incoming, PeerId, TrafficClass};
 use coreguard_protocol::{
     AddressAnnouncement, Assurance, ChainView, Reason, Refusal, ValIndex, VerifiedGuarantee,
     WorkReportHash,
-    codec::{decode, decode_sequence, encode, encode_sequence},
+    codec::{decode, decode_sequence, encode},
     messages::{
         CustodyStatus, GuaranteeKey, GuaranteeLookup, ListPosition, ListResponse, NetworkTime,
         NodeStatus, PackageRequest, ProcessInfo, RepairStatus, SegmentShardsRequest,
