@@ -129,12 +129,14 @@ impl Client {
         if anchor_slot >= parameters.get_oldest_retained_anchor(slot) {
             return Ok(anchor_slot);
         }
-        let proven_slot = match Box::pin(self.fetch_ledger_head()).await {
+        let proven_slot = match Box::pin(self.poll_ledger_head()).await {
             // Release 0.3.0 has no ledger, and an upgrade changes its clients first.
             Err(Error::LedgerUnavailable) if self.get_ledger_head().is_none() => {
                 Box::pin(self.limit_to_floors(slot)).await?
             }
-            head => head?.get_retention_slot(parameters),
+            // An old head still proves an expiry.
+            Ok((head, Err(error))) if anchor_slot >= head.retained_start => return Err(error),
+            result => result?.0.get_retention_slot(parameters),
         };
         self.recovery.set_clock_lead(slot.saturating_sub(proven_slot));
         self.recovery.set_proven_slot(proven_slot);

@@ -106,17 +106,26 @@ impl Client {
     ///
     /// One validator with a recent head suffices. In a halt, all are asked, and the latest head counts.
     pub async fn fetch_ledger_head(&self) -> Result<Header, Error> {
+        Ok(self.poll_ledger_head().await?.0)
+    }
+
+    /// As [`Self::fetch_ledger_head`], and also returns an error if that head is old and fewer than two
+    /// thirds have answered. Those may be cut off from a ledger that continues.
+    pub(crate) async fn poll_ledger_head(&self) -> Result<(Header, Result<(), Error>), Error> {
         let head = self.sample_ledger_heads().await?;
         if self.is_head_recent(&head) {
-            return Ok(head);
+            return Ok((head, Ok(())));
         }
         let present = &self.fetch_present_epoch().await?;
         let request = |_, peer: PeerDetails| async move {
             self.request_trusted(present, &peer, Default::default(), &ReadQuery::Head).await
         };
         let deadline = Instant::now() + REQUEST_TIMEOUT;
-        self.recovery.ask_all(present, CONFIRMATION_WAIT, deadline, request).await;
-        Ok(self.get_ledger_head().unwrap_or(head))
+        let replies = self.recovery.ask_all(present, CONFIRMATION_WAIT, deadline, request).await;
+        let (head, parameters) = (self.get_ledger_head().unwrap_or(head), self.parameters());
+        let (quorum, actual) = (parameters.quorum(), replies.iter().flatten().flatten().count());
+        let is_latest = actual >= parameters.two_thirds() || self.is_head_recent(&head);
+        Ok((head, is_latest.then_some(()).ok_or(Error::TooFewAnswers { quorum, actual })))
     }
 
     /// Returns a client that trusts the last known roster, although its validators may have been
