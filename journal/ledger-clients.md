@@ -15,6 +15,7 @@ A closed slot is read from proven events, and an open one from two thirds of the
 | When has a cursor expired? | Whenever its boundary has, or only if an event was missed | When its boundary has, unless the running follower has listed those slots. The first alone ends every follower if retention is shorter than a slot's closure. The second would change the documented error. |
 | What if a pending entry expires? | Drop it, or fail with `next_cursor` | Fail. A receipt's package can stay pending if its group exceeds the quota. |
 | Is a denial of a shard a "no"? | Always, or only before the slot is settled | Only before. Rule *Assure* makes the holders of a pending entry answer false afterwards, even if it has a receipt. |
+| Does an old head prove that a package is retained? | Always, or only after two thirds have no later one | The latter. Two of six validators may be cut off from a ledger that continues, and an RPC test showed them calling an expired package available. |
 
 ## After the schedule's end
 
@@ -40,5 +41,6 @@ With one validator down, a listing still fails as possibly incomplete. The ledge
 | `invented_report_does_not_end_…`, `report_of_another_core_does_not_end_…`, `expiring_package_is_not_skipped_…`, `empty_listings_of_a_third_…` | The false or missing replies are listings, lookups and ledger reads in place of seals. |
 | `overtaken_package_is_listed` | It bounds the listing's duration, in place of the ranges of a deleted call. |
 | The three system tests of invented reports | The liar lists the report over CE 208, and two resume from a cursor that has it. Their faults halt the ledger, so they now also wait until the slot has expired. |
+| `follow/test_failed_lookup_skips_waiting_package.py` | It writes the cursor itself, since a pause of the validators no longer makes a certified package wait in one. |
 | `listing/test_schedule_end_stops_listing.py` | Python's packages come from `IncompleteListingError`, as the CLI's always came with an exit status of 1. It requires that both say so. |
 | The black box | Mocks falsify CE 226 in place of CE 214 and 215. The upgrade changes the clients first. |

@@ -13,7 +13,9 @@ use std::{
 
 use coreguard_ledger::{Header, Height};
 use coreguard_network::TrafficClass;
-use coreguard_protocol::{CoreIndex, Epoch, Slot, VerifiedGuarantee, messages::ListPosition};
+use coreguard_protocol::{
+    CoreIndex, Epoch, Parameters, Slot, VerifiedGuarantee, messages::ListPosition,
+};
 use futures::{FutureExt, future::join_all};
 use tokio::time::Instant;
 
@@ -93,6 +95,10 @@ impl Progress {
 
 fn get_base_scope(cursor: &Cursor) -> Slot {
     (CORE_SLOTS_PER_POLL / cursor.filter().cores.len().max(1) as Slot).max(MIN_SLOTS_PER_POLL)
+}
+
+fn get_head_slot(parameters: &Parameters, head: &Header) -> Slot {
+    parameters.get_slot(Duration::from_millis(head.time_ms))
 }
 
 /// What one poll has read of the closed slots.
@@ -177,13 +183,18 @@ impl Follower {
         self.check_waiting(&closed.positions, retained_start)?;
         self.search_guarantees(self.cursor.undecided.clone()).await;
 
-        // The closed slots are returned even if too few validators list the open ones.
         let listed_end = match closed.end_slot < closed.decided_end {
             true => Ok(closed.end_slot),
             false => self.list_open_slots(&epoch, closed.end_slot.max(retained_start), slot).await,
         };
         let end_slot = *listed_end.as_ref().unwrap_or(&closed.end_slot);
-        let certified = self.confirm_candidates(end_slot).await?;
+        // If too few validators list the open slots, events still show what the ledger has certified.
+        let is_near_head = head.is_some_and(|head| {
+            get_head_slot(parameters, &head) < closed.end_slot.saturating_add(MIN_SLOTS_PER_POLL)
+        });
+        let is_unlimited = listed_end.is_err() && is_near_head;
+        let certified =
+            self.confirm_candidates(if is_unlimited { Slot::MAX } else { end_slot }).await?;
         self.select_candidates(certified).await?;
 
         // Nothing below is asynchronous, so a cancelled poll leaves the cursor consistent.
@@ -228,7 +239,7 @@ impl Follower {
     /// Returns a slot that the validators have reached, and notes how far the local clock is ahead.
     async fn estimate_slot(&mut self, epoch: &Epoch, head: Option<Header>) -> Slot {
         let (client, parameters) = (&self.client, self.client.parameters());
-        let head_slot = parameters.get_slot(Duration::from_millis(head.map_or(0, |h| h.time_ms)));
+        let head_slot = head.map_or(0, |head| get_head_slot(parameters, &head));
         if head_slot > client.get_current_slot() {
             client.sync_clock().boxed().await;
         }
@@ -299,7 +310,8 @@ impl Follower {
         Err(Error::ExpiredCursor { first_slot, oldest_retained, next_cursor })
     }
 
-    /// Reads one page of the closed slots from `start` on, and adds its guarantees to the candidates.
+    /// Reads one page of the closed slots from `start` on. Its guarantees become candidates, and so do
+    /// the certified ones of the next slots.
     /// Returns `None` if the validators lack its events.
     async fn read_closed_slots(
         &mut self,
@@ -316,8 +328,11 @@ impl Follower {
         };
         let end_slot = decisions.find_page_end(start..end, |each| self.is_known(each));
         self.apply_decisions(&decisions, start..get_window_end(end));
+        let has_more = end_slot < decisions.closed_end;
+        let last_slot =
+            if has_more { end_slot } else { end_slot.saturating_add(MIN_SLOTS_PER_POLL) };
         let mut positions =
-            decisions.list_undropped(..ListPosition::from_slot(get_window_end(end_slot)));
+            decisions.list_undropped(..ListPosition::from_slot(get_window_end(last_slot)));
         positions.retain(|position| !self.cursor.is_finished(position));
         self.record_heights(
             positions.iter().filter_map(|&each| Some((each, decisions.get(&each)?))),
@@ -328,7 +343,6 @@ impl Follower {
         self.add_candidates(client.copy_registered(epoch, certified).boxed().await?);
         self.search_guarantees(pending).await;
 
-        let has_more = end_slot < decisions.closed_end;
         self.progress.scope_slots = match end_slot - start {
             slot_count if has_more && end_slot < end => slot_count.max(MIN_SLOTS_PER_POLL),
             slot_count if has_more => slot_count.saturating_mul(2),

@@ -232,3 +232,15 @@ fn package_of_an_open_slot_is_certified_with_a_third_down() {
         });
     }
 }
+
+#[test]
+fn follower_returns_what_the_ledger_has_certified_while_too_few_validators_list() {
+    run_with(create_config(1_000), async |cluster| {
+        let packages = certify_series(cluster, 30).await;
+        for host in 0..3 {
+            cluster.stall_replies(host, &[kind::LIST_GUARANTEES]);
+        }
+        let mut follower = start_follower(cluster);
+        assert_eq!(collect_hashes(cluster, &mut follower, 3).await, sort_hashes(&packages));
+    });
+}
