@@ -70,7 +70,7 @@ impl Client {
             cursor,
             steps: VecDeque::new(),
             guarantees: BTreeMap::new(),
-            wait: self.get_max_head_age(),
+            wait: self.get_first_wait(),
         })
     }
 
@@ -180,7 +180,7 @@ impl LedgerFollower {
     /// Returns the next selected event without passing it, or `None` if the cursor has moved and
     /// there is none yet.
     async fn find_selected_event(&mut self) -> Result<Option<Event>, Error> {
-        let mut has_moved = false;
+        let (mut has_moved, mut retry_delay) = (false, RETRY_DELAY);
         loop {
             let first_retained = self.update_start();
             self.steps.extend(std::iter::from_fn(|| self.merger.pop_step()));
@@ -209,7 +209,8 @@ impl LedgerFollower {
                     tracing::warn!(%error, "cannot read the ledger; retrying");
                     self.client.ledger.forget_preferred_peer();
                     Box::pin(self.client.sync_clock()).await;
-                    sleep(RETRY_DELAY).await;
+                    sleep(self.client.draw_duration(retry_delay / 2..=retry_delay)).await;
+                    retry_delay = increase_wait(retry_delay);
                 }
             }
         }
@@ -244,11 +245,11 @@ impl LedgerFollower {
                     self.wait = increase_wait(self.wait);
                     return Ok(Vec::new());
                 };
-                self.wait = client.get_max_head_age();
+                self.wait = client.get_first_wait();
                 return Ok(client.verify_ranges(&header, &queries, answer).unwrap_or_default());
             }
         }
-        self.wait = client.get_max_head_age();
+        self.wait = client.get_first_wait();
         client.fetch_event_pages(self.cursor.position, starts, Slot::MAX).await
     }
 

@@ -17,7 +17,7 @@ use coreguard_ledger::{
 use coreguard_protocol::{ChainView, Epoch, PeerDetails, Slot, ValIndex};
 use coreguard_runtime::{Pool, run_blocking};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::request::{CATCH_UP_WAIT, Failure};
 use crate::{Client, Error, client::REQUEST_TIMEOUT};
@@ -27,6 +27,8 @@ const HEAD_AGE_MARGIN: Duration = Duration::from_secs(1);
 /// If none has a recent head, the latest of this many is taken. A third of the validators supply
 /// all of them once in 729 times, and the next call asks others.
 const STALE_SAMPLE_SIZE: usize = 6;
+/// Bounds the rate of long polls that fail at once.
+const MAX_ATTEMPTS_PER_WAIT: u32 = 8;
 const RECENT_HEAD_COUNT: usize = 4;
 const MAX_WAIT: Duration = Duration::from_millis(MAX_READ_WAIT_MS as u64);
 /// How much longer than the first two thirds the other validators get to name their heads.
@@ -50,7 +52,8 @@ struct CacheState {
     recent_heads: VecDeque<Header>,
     /// The keys that have verified the last header.
     keys: Option<Arc<VoterKeys>>,
-    preferred_peer: Option<PeerDetails>,
+    /// The validator that is asked first, and since when.
+    preferred_peer: Option<(PeerDetails, Instant)>,
     /// When a sample of validators last had no later head.
     sample_time: Option<Instant>,
     /// The slot in which the schedule was last known to reach the present, or to have ended.
@@ -63,11 +66,18 @@ impl LedgerCache {
     }
 
     pub(super) fn get_preferred_peer(&self) -> Option<PeerDetails> {
-        self.state.lock().preferred_peer.clone()
+        self.state.lock().preferred_peer.clone().map(|(peer, _)| peer)
     }
 
     pub(super) fn set_preferred_peer(&self, peer: PeerDetails) {
-        self.state.lock().preferred_peer = Some(peer);
+        let preferred = &mut self.state.lock().preferred_peer;
+        if preferred.as_ref().is_none_or(|(other, _)| other.id != peer.id) {
+            *preferred = Some((peer, Instant::now()));
+        }
+    }
+
+    fn is_preferred_peer_new(&self, max_age: Duration) -> bool {
+        self.state.lock().preferred_peer.as_ref().is_some_and(|(_, time)| time.elapsed() < max_age)
     }
 
     pub(super) fn forget_preferred_peer(&self) {
@@ -158,7 +168,7 @@ impl Client {
 
     /// Waits for a head that is later than `after`, for however long the ledger is halted or unreachable.
     pub async fn wait_for_ledger_head(&self, after: Position) -> Header {
-        let mut wait = self.get_max_head_age();
+        let mut wait = self.get_first_wait();
         loop {
             if let Some(head) = self.get_ledger_head().filter(|head| head.get_position() > after) {
                 return head;
@@ -170,38 +180,63 @@ impl Client {
     }
 
     /// Lets the preferred validator wait for a head after `after`, and returns its unverified answer
-    /// with that head. Without a recent one, it asks others for their heads. It returns `None` only
-    /// after `wait`, or once it knows a later head.
+    /// with that head.
+    ///
+    /// A validator without a recent head is replaced by one other, at most once in `wait`. Thousands
+    /// of followers would otherwise answer each late block with handshakes to many validators.
     pub(super) async fn poll_ledger(
         &self,
         after: Position,
         wait: Duration,
         query: &ReadQuery,
     ) -> Option<(Header, ReadAnswer)> {
-        let deadline = Instant::now() + wait;
+        let start = Instant::now();
         let request = async {
-            let present = self.fetch_present_epoch().await.ok()?;
+            let present = self.fetch_present_epoch().await.map_err(|_| Failure::Silent)?;
             let min_position = get_next_position(after).max(self.ledger.get_position());
-            let peer = self.ledger.get_preferred_peer()?;
-            self.request_trusted(&present, &peer, (min_position, wait), query).await.ok()
+            let peer = self.ledger.get_preferred_peer().ok_or(Failure::Silent)?;
+            let result = self.request_trusted(&present, &peer, (min_position, wait), query).await;
+            match result {
+                Ok((header, _)) if self.is_head_recent(&header) => {}
+                Ok(_) if self.ledger.is_preferred_peer_new(wait) => {}
+                Ok(_) | Err(Failure::Refused) => self.prefer_random_peer(&present),
+                Err(Failure::Silent) => {}
+            }
+            result
         };
-        let reply = timeout(wait + HEAD_AGE_MARGIN, request).await.ok().flatten();
-        if reply.as_ref().is_some_and(|(header, _)| self.is_head_recent(header)) {
-            return reply;
-        }
-        let is_first_request = self.ledger.get_preferred_peer().is_none();
-        self.ledger.forget_preferred_peer();
-        match self.sample_ledger_heads().await {
-            Ok(head) if is_first_request || head.get_position() > after => {}
-            Ok(_) => sleep_until(deadline).await,
-            Err(error) => {
-                tracing::debug!(%error, "cannot fetch the ledger's head");
-                // A slow clock selects validators that may have been replaced.
-                Box::pin(self.sync_clock()).await;
-                sleep_until(deadline).await;
+        match timeout(wait + HEAD_AGE_MARGIN, request).await.unwrap_or(Err(Failure::Silent)) {
+            Ok(reply) => return Some(reply),
+            Err(Failure::Refused) => {}
+            Err(Failure::Silent) => {
+                let is_first_request = self.ledger.get_preferred_peer().is_none();
+                self.ledger.forget_preferred_peer();
+                match self
+                    .read_ledger(Position::default(), ReadQuery::Head, |head, _| Some(*head))
+                    .await
+                {
+                    Ok(head) if is_first_request || head.get_position() > after => return None,
+                    Ok(_) => {}
+                    Err(error) => {
+                        tracing::debug!(%error, "cannot fetch the ledger's head");
+                        // A slow clock selects validators that may have been replaced.
+                        Box::pin(self.sync_clock()).await;
+                        sleep(wait).await;
+                    }
+                }
             }
         }
-        reply
+        sleep_until(start + wait / MAX_ATTEMPTS_PER_WAIT).await;
+        None
+    }
+
+    fn prefer_random_peer(&self, present: &Epoch) {
+        let validator = present.get_validator(self.shuffle_validators()[0]);
+        self.ledger.set_preferred_peer(validator.to_peer());
+    }
+
+    /// Returns the first wait of a long poll. It outlasts a round whose leader is down.
+    pub(super) fn get_first_wait(&self) -> Duration {
+        2 * self.get_max_head_age()
     }
 
     /// Fetches the head, unless the known one is recent or has just been compared with others.

@@ -17,7 +17,8 @@ use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::{Client, Error, RequestError, client::REQUEST_TIMEOUT};
 
-/// After each silence of this length, as many validators are asked again as are in progress.
+/// After this time, and again after each doubling of it, as many validators are asked again as are in
+/// progress.
 const HEDGE_DELAY: Duration = Duration::from_millis(500);
 /// A read fails after this many refusals and invalid replies, which a third of the validators
 /// cause once in 43 million reads.
@@ -93,8 +94,8 @@ impl Client {
     ) -> Result<Vec<T>, Error> {
         let (mut peers, mut requests) = (self.order_peers(present), FuturesUnordered::new());
         let (mut results, mut refusal_count, mut start_count) = (Vec::new(), 0, 1);
-        let (deadline, mut hedge_time) =
-            (Instant::now() + READ_TIMEOUT, Instant::now() + HEDGE_DELAY);
+        let start = Instant::now();
+        let (deadline, mut hedge_time) = (start + READ_TIMEOUT, start + HEDGE_DELAY);
         while refusal_count < MAX_REFUSAL_COUNT && Instant::now() < deadline {
             for peer in peers.by_ref().take(start_count) {
                 let result = request(peer.clone());
@@ -115,7 +116,7 @@ impl Client {
                     None => break,
                 },
                 () = sleep_until(hedge_time) => {
-                    (hedge_time, start_count) = (Instant::now() + HEDGE_DELAY, requests.len());
+                    (hedge_time, start_count) = (deadline.min(hedge_time + (hedge_time - start)), requests.len());
                     // Silent validators do not delay a caller that has a result for the whole timeout.
                     if !results.is_empty() && peers.len() == 0 {
                         break;

@@ -202,3 +202,25 @@ fn followers_do_not_displace_the_connection_of_a_builder() {
         assert!(builder.endpoint().get_peer_state(&peer.id).is_connected);
     });
 }
+
+#[test]
+fn follower_dials_one_validator_per_long_poll_in_a_halt() {
+    run_with(create_config(24), async |cluster| {
+        let client = cluster.create_client();
+        let mut follower = client.follow_ledger(create_cursor(cluster, 0)).unwrap();
+        certify_small(cluster, 0).await;
+        read_packages(&mut follower, 1).await;
+        // The validators answer, but no message of the rounds leaves them.
+        for host in cluster.list_hosts() {
+            cluster.get_host(host).behavior.lock().rewrite = Some(Box::new(|context, message| {
+                (context.kind != kind::LEDGER || !context.is_initiator).then_some(message)
+            }));
+        }
+        timeout(Duration::from_secs(60), follower.next_package()).await.unwrap_err();
+        assert!(client.endpoint().get_stats().dial_count <= 8);
+
+        cluster.list_hosts().for_each(|host| cluster.get_host(host).behavior.lock().rewrite = None);
+        let package = certify_small(cluster, 0).await;
+        assert_eq!(read_packages(&mut follower, 1).await[0].2, package.hash());
+    });
+}
