@@ -7,7 +7,14 @@ import pickle
 import pytest
 from harness import run_cli, start_cli, start_devnet
 
-from coreguard import Client, Cursor, ExpiredCursorError, InvalidDataError, LedgerCursor, UnavailableError
+from coreguard import (
+    Client,
+    Cursor,
+    ExpiredCursorError,
+    InvalidDataError,
+    LedgerCursor,
+    UnavailableError,
+)
 
 LISTER_WITH_A_FAST_CLOCK = """
 async def list_core():
@@ -57,7 +64,7 @@ async def test_cursor_passes_between_followers_and_the_cli(devnet, client, tmp_p
 
 
 async def test_final_order_is_that_of_the_cli_and_its_cursor_resumes(devnet, client):
-    from_slot = devnet.network.get_current_slot()
+    from_slot = devnet.network.parameters.get_current_slot()
     expected = await submit_blocks(devnet, client, [0, 1, 0], "final")
     cursor, packages = LedgerCursor.create(devnet.network, [0, 1], from_slot=from_slot), []
     async with asyncio.timeout(60):

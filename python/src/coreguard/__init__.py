@@ -1,6 +1,14 @@
 """The coreguard client: submit data, verify receipts, follow cores and fetch proven segments."""
 
-from ._native import MAX_FILE_SIZE, SEGMENT_SIZE, Cursor, Journal, LedgerCursor, Network, verify_receipt
+from ._native import (
+    MAX_FILE_SIZE,
+    SEGMENT_SIZE,
+    Cursor,
+    Journal,
+    LedgerCursor,
+    Network,
+    verify_receipt,
+)
 from .builder import build_package, load_key
 from .chain import ChainSubmitter, PendingBlock
 from .client import Client

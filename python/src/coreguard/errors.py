@@ -134,7 +134,7 @@ class ExpiredCursorError(CoreguardError):
     def __init__(self, message: str, next_cursor: "Cursor | LedgerCursor | None") -> None:
         super().__init__(message)
         self.next_cursor = next_cursor
-        """The cursor that continues without them. A `Cursor` has one only for unconfirmed reports."""
+        """A cursor that continues without them, if there is one."""
 
 
 class LedgerForkError(CoreguardError):

@@ -118,3 +118,50 @@ impl EventMerger {
 pub(super) fn get_start_tree(page: &CoreEvents) -> Tree {
     Tree { event_count: page.range.get_indices().start, root: page.range.compute_start_root() }
 }
+
+#[cfg(test)]
+mod tests {
+    use coreguard_ledger::{Entry, EventKind, EventTrees, Header};
+    use rand::{Rng, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+
+    #[test]
+    fn short_pages_of_different_heads_merge_into_the_order_of_the_blocks() {
+        let (mut rng, mut trees) = (ChaCha8Rng::seed_from_u64(1), EventTrees::new(4));
+        let mut histories = Vec::from_iter((0..4).map(|core| trees.get_end_range(core)));
+        let mut merger = EventMerger::new((0..4).map(|core| (core, None)));
+        let (mut expected, mut actual) = (Vec::new(), Vec::new());
+        while actual.len() < 500 {
+            for (core, start) in merger.plan_read(0).0 {
+                // The head advances between the pages of one read.
+                let height = trees.header.height + 1;
+                let events = Vec::from_iter((0..rng.random_range(0..3)).map(|index| {
+                    let entry = Entry { core: rng.random_range(0..3), ..Entry::default() };
+                    Event {
+                        kind: EventKind::Certified,
+                        entry,
+                        height,
+                        index,
+                        time_ms: 0,
+                        closed_end: 0,
+                    }
+                }));
+                trees.advance(Header { height, ..Header::default() }, &events);
+                events
+                    .iter()
+                    .for_each(|&event| histories[usize::from(event.entry.core)].events.push(event));
+                expected.extend(events);
+
+                let (summary, header) = (trees.get_summary(core), trees.header);
+                let start = if let RangeStart::Index(index) = start { index } else { 0 };
+                let end = summary.event_count.min(start + rng.random_range(1..4));
+                let range = histories[usize::from(core)].slice(start..end);
+                merger.add_page(core, &CoreEvents { header, summary, range });
+            }
+            actual.extend(std::iter::from_fn(|| merger.pop_step()).map(|step| step.event));
+        }
+        assert_eq!(actual, expected[..actual.len()]);
+    }
+}
