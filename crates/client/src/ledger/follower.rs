@@ -94,7 +94,12 @@ impl Client {
         };
         let _ = timeout(GUARANTEES_TIMEOUT, receive).await;
         let first_slot = entries.iter().map(|entry| entry.anchor_slot).min()?;
-        Box::pin(self.fetch_epochs_since(first_slot)).await.ok()?;
+        // The local clock may be behind the head's, and a guarantee's slot follows its anchor.
+        let (parameters, head) = (self.parameters(), self.get_ledger_head()?);
+        let head_slot = parameters.get_slot(Duration::from_millis(head.time_ms));
+        let epochs = parameters.get_epoch_range(first_slot..=head_slot);
+        let epochs = epochs.start..epochs.end.min(head.schedule_end_epoch);
+        Box::pin(self.fetch_epochs(epochs)).await.ok()?;
         let schedule = self.schedule.clone();
         let verify = move || VerifiedGuarantee::verify_all(&*schedule, found);
         Some(run_blocking(Pool::Short, verify).await.into_iter().flatten().collect())
@@ -296,6 +301,8 @@ impl LedgerFollower {
         let mut found = client.request_guarantees(&entries).await.unwrap_or_default();
         if !found.iter().any(|guarantee| Entry::from(guarantee) == first) {
             client.ledger.forget_preferred_peer();
+            // A slow clock selects validators that may have been replaced.
+            client.sync_clock().await;
             let keys = [GuaranteeKey::Report(first.report_hash.into())];
             match client.recovery.find_guarantees(&keys, TrafficClass::Reads).await {
                 Ok(guarantees) if !guarantees[0].is_empty() => found.extend(guarantees.concat()),

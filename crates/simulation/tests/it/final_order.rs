@@ -224,3 +224,23 @@ fn follower_dials_one_validator_per_long_poll_in_a_halt() {
         assert_eq!(read_packages(&mut follower, 1).await[0].2, package.hash());
     });
 }
+
+#[test]
+fn follower_with_a_slow_clock_returns_the_packages_of_later_epochs() {
+    run_with(ClusterConfig { epoch_count: 2, ..ClusterConfig::new(1, 6) }, async |cluster| {
+        (0..50).for_each(|_| cluster.append_record(3, |_| {}));
+        cluster.publish_schedule().await;
+        let mut expected = vec![certify_small(cluster, 0).await.hash()];
+        cluster.set_clocks_ahead(1_200);
+        for _ in 0..3 {
+            cluster.wait_slots(40).await;
+            expected.push(certify_small(cluster, 0).await.hash());
+        }
+        cluster.set_clocks_ahead(0);
+        cluster.wait_slots(40).await;
+        let mut follower =
+            cluster.create_client().follow_ledger(create_cursor(cluster, 0)).unwrap();
+        let found = read_packages(&mut follower, expected.len()).await;
+        assert_eq!(Vec::from_iter(found.iter().map(|package| package.2)), expected);
+    });
+}
