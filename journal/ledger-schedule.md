@@ -40,6 +40,13 @@ The design read 342 voters. `V - quorum + 1`, which is 341, already includes a m
 
 Lost keys used to be replaced by the running authority. It now takes a command, because the ledger can fork if the silent voters are only cut off.
 
+## What failed
+
+Both were found by the system tests, after the simulation had passed.
+
+- **Six replaced validators on empty disks started a ledger of their own** from `network.json`, closed every slot, and gave a new client an empty listing and a 404. An empty store now starts no ledger after the schedule's end, until the authority offers a record for the present.
+- **A contradicted record was noticed only if the schedule reached the head's end.** One hash cannot be compared with a shorter chain. A validator now fetches the records again whenever a head stays unmatched and its schedule has stopped growing.
+
 ## Where no fix exists
 
 Each of these was a known issue, and is now a limit in `docs/guarantees.md`. In each, the validator's view equals that of a run in which it must act the other way.
@@ -74,4 +81,5 @@ A final record can still differ between validators after a fork, which needs mor
 | System: `test_confirmed_record_never_replaced`, `test_manual_repair_keeps_proposal` | `test_fork_is_never_repaired`, which follows the guide |
 | System: `test_snapshot_rollback_signs_twice` (expected failure) | Its control, in which the clocks continue |
 | System: `test_lost_schedule_needs_operator` (expected failure) | Deleted with the profile `years-unassisted`, as a limit. In `years`, the synthetic history is from before the first block. |
+| System: `test_clocksource_jump_closes_slots` | It read `state/closed-slots` to repeat the jump until a slot had closed early. It now always makes one jump and the later checks. |
 | System: the four tests that deleted `state/running-time` | They delete the ledger, which now holds the running time. |

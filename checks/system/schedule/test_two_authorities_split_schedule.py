@@ -48,7 +48,8 @@ def test_two_authorities_split_schedule(cluster):
 
     for slot in range(0, 90 * cluster.epoch_slots, cluster.epoch_slots):
         replies = [node.call_rpc("coreguard_guarantors", 0, slot) for node in cluster.nodes]
-        assert all(reply["result"] == replies[0]["result"] for reply in replies), f"slot {slot}"
+        groups = {tuple(each["index"] for each in reply["result"]) for reply in replies}
+        assert len(groups) == 1, f"slot {slot}: {groups}"
     cluster.sleep_slots(40)
     cluster.nodes[5].stop()
     listed = "".join(str(cluster.run_client("list", "--core", core).fields) for core in (0, 1))

@@ -2,7 +2,7 @@
 //!
 //! They are only in memory, since the authority repeats its offer.
 
-use coreguard_protocol::{EpochIndex, RecordList, ScheduleError, SignedRecord};
+use coreguard_protocol::{EpochIndex, RecordList, ScheduleError, SignedRecord, Slot};
 use tokio::sync::watch;
 
 use super::Chain;
@@ -20,6 +20,13 @@ impl Chain {
             self.offers.send_replace(offered.0.into_iter().filter(is_new).collect());
         }
         Ok(())
+    }
+
+    /// Returns whether the schedule or the offered records reach `slot`.
+    pub fn is_covered_or_offered(&self, slot: Slot) -> bool {
+        let offered_end =
+            self.offers.borrow().last().map_or(0, |signed| signed.record.epochs().end);
+        self.parameters().get_epoch_index(slot) < offered_end.max(self.schedule.end_epoch())
     }
 
     /// Returns up to `max_count` records from `first_epoch` on, which are the schedule's if it has any,

@@ -100,10 +100,8 @@ impl ScheduleFollower {
     pub(super) async fn follow_heads(self: Arc<Self>, floor_keeper: Arc<FloorKeeper>) {
         let (chain, mut retry_index) = (&self.peers.chain, 0);
         let mut rng = chain.create_rng("heads");
-        let is_contradicted = |head: &Header| {
-            chain.schedule.contradicts_chain(head.schedule_end_epoch, &head.schedule_hash)
-        };
-        let mut checked_hash = None;
+        // The hash of the last head that has matched, and the end of the schedule when one last did not.
+        let (mut checked_hash, mut unmatched_end) = (None, None);
         loop {
             sleep(HEAD_BACKOFF.get_delay(retry_index, chain.own_key)).await;
             let mut heads = Vec::from_iter(chain.get_ledger_head());
@@ -119,14 +117,16 @@ impl ScheduleFollower {
                 heads.extend(join_all(polls).await.into_iter().flatten());
             }
             heads.retain(|head| Some(head.schedule_hash) != checked_hash);
-            if heads.iter().any(is_contradicted) {
-                if self.replace_records().await {
-                    return;
-                }
-            } else if let Some(head) =
-                heads.iter().find(|head| head.has_records_of(&chain.schedule))
-            {
-                checked_hash = Some(head.schedule_hash);
+            heads.retain(|head| {
+                let is_matched = head.has_records_of(&chain.schedule);
+                checked_hash = if is_matched { Some(head.schedule_hash) } else { checked_hash };
+                !is_matched
+            });
+            // A schedule that only lacks a head's records has grown since the last check.
+            let end_epoch = (!heads.is_empty()).then(|| chain.schedule.end_epoch());
+            let is_stuck = std::mem::replace(&mut unmatched_end, end_epoch) == end_epoch;
+            if is_stuck && end_epoch.is_some() && self.replace_records().await {
+                return;
             }
         }
     }

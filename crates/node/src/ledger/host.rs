@@ -32,6 +32,11 @@ impl Host for Ledger {
         if first_stored_anchor.is_none() && chain.get_epoch_at(slot).is_none() {
             return None;
         }
+        // Replaced validators on empty disks know only their own record, and their ledger would deny
+        // every package of their successors. The authority's offer shows that there are none.
+        if first_stored_anchor.is_none() && !chain.is_covered_or_offered(slot) {
+            return None;
+        }
         let retention_time = chain.get_origin_retention_time(time, first_stored_anchor);
         Some(Origin {
             base_hash: chain.schedule.compute_chain_hash(record.first_epoch)?,

@@ -46,10 +46,4 @@ impl Schedule {
     pub fn compute_chain_hash(&self, end_epoch: EpochIndex) -> Option<Hash> {
         Some(self.get_chain_suffix(end_epoch..end_epoch)?.base_hash)
     }
-
-    /// Returns whether the records before `end_epoch` are all known, and do not have `chain_hash`.
-    pub fn contradicts_chain(&self, end_epoch: EpochIndex, chain_hash: &Hash) -> bool {
-        self.find_missing(0..end_epoch).is_none()
-            && self.compute_chain_hash(end_epoch).as_ref() != Some(chain_hash)
-    }
 }

@@ -218,6 +218,19 @@ fn authority_recovers_from_two_mistyped_addresses() {
 }
 
 #[test]
+fn network_whose_validators_first_start_after_its_first_record_gets_a_ledger_and_receipts() {
+    run_with_operator(async |cluster, operator| {
+        cluster.list_hosts().for_each(|host| cluster.wipe_disk(host));
+        cluster.wait_for_slot(cluster.parameters().get_epoch_start(5)).await;
+        cluster.restart(cluster.list_hosts()).await;
+        cluster.wait_slots(4).await;
+        run_authority(cluster, &operator).await.unwrap();
+        assert!(cluster.wait_until_signing(4).await);
+        certify_small(cluster, 0).await;
+    });
+}
+
+#[test]
 fn new_keys_alone_are_no_quorum() {
     run_with_operator(async |cluster, mut operator| {
         for validator in 0..5 {

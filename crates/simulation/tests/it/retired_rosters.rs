@@ -120,6 +120,28 @@ fn first_record_counts_for_nothing_after_its_retention_even_if_all_its_validator
     });
 }
 
+/// They run for long enough to close the package's slot, if they made blocks.
+#[test]
+fn replaced_validators_on_empty_disks_start_no_ledger_of_their_own() {
+    run_with(ClusterConfig { epoch_count: 2, ..ClusterConfig::new(1, 6) }, async |cluster| {
+        let successors = Vec::from_iter((0..6).map(|index| cluster.replace_validator(index, 1)));
+        cluster.append_record(100, |_| {});
+        cluster.publish_schedule().await;
+        cluster.restart(successors).await;
+        cluster.wait_for_slot(cluster.parameters().get_epoch_start(10)).await;
+        let key = GuaranteeKey::Package(certify_small(cluster, 0).await.hash());
+        cluster.kill(0..6);
+        restart_empty(cluster, 0..6).await;
+        cluster.wait_slots(40).await;
+        assert!(
+            (0..6).all(|host| cluster.get_host(host).get_status().unwrap().ledger.head.is_none())
+        );
+        let client = cluster.create_client();
+        client.list_guarantees(0, 0..Slot::MAX).await.unwrap_err();
+        client.confirm_absence(key).await.unwrap_err();
+    });
+}
+
 /// The host was down while all others were replaced, so it knows only the first record.
 #[test]
 fn replaced_validators_that_confirm_a_wrong_clock_expire_no_shard() {

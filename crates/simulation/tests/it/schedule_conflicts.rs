@@ -319,6 +319,21 @@ fn minority_from_before_the_first_block_replaces_its_record() {
     }
 }
 
+#[test]
+fn validator_replaces_a_record_that_ends_before_the_final_ones() {
+    run_with(build_config(6), async |cluster| {
+        cluster.kill([0]);
+        cluster.append_record(100, |_| {});
+        cluster.publish_schedule().await;
+        cluster.isolate(&[0]);
+        cluster.restart([0]).await;
+        append_signed(get_schedule(cluster, 0), 50, |_| {});
+        cluster.isolate(&[]);
+        assert_eq!(restart_exited(cluster, 10).await, [0]);
+        assert!(has_true_records(cluster, 0));
+    });
+}
+
 /// Each side may have signed by its record, so the operator chooses, as the changelog says.
 #[test]
 fn split_from_before_the_first_block_becomes_final_only_once_a_quorum_agrees() {
