@@ -2,18 +2,18 @@
 //!
 //! A *candidate* is an absent report that may have a receipt: a pending entry of a closed slot, or a
 //! report that a peer lists in an open one. A past group can sign at any time, so it is stored only
-//! if more than a third hold it, of which one is correct, and only within its group's quota.
+//! if more than a third hold it, of which one is correct, and only within its group's quota. A pending
+//! report stays a candidate while it is stored but unclaimed.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    ops::Range,
     sync::Arc,
     time::Duration,
 };
 
 use coreguard_ledger::{Entry, Status};
 use coreguard_protocol::{
-    PeerDetails, Reason, Slot, VerifiedGuarantee,
+    Parameters, PeerDetails, Reason, Slot, VerifiedGuarantee,
     messages::{GuaranteeKey, ListPosition, MAX_REQUESTED_POSITIONS},
 };
 use coreguard_request::{Decision, Fanout};
@@ -80,12 +80,6 @@ impl Candidates {
             && table.entries.iter().any(is_match)
     }
 
-    /// Returns whether peers list a candidate of `anchors`, whose slot is open.
-    pub fn has_listed(&self, anchors: Range<Slot>) -> bool {
-        (self.0.lock().entries.iter())
-            .any(|(entry, each)| each.event_index.is_none() && anchors.contains(&entry.anchor_slot))
-    }
-
     /// Returns the first anchor slot with a candidate that may still have to be stored.
     pub(super) fn find_first_needed(&self) -> Option<Slot> {
         let table = self.0.lock();
@@ -148,11 +142,33 @@ impl Candidates {
 /// The answers about one report.
 #[derive(Clone, Default)]
 struct Tally {
-    /// Up to as many as admit it.
+    /// Whether it is stored already, and two thirds must hold it to show that it has not expired.
+    is_unclaimed: bool,
+    /// Up to as many as decide it.
     holders: Vec<usize>,
     denial_count: usize,
     /// Whether an earlier holder of this validator's index has its shard.
     is_inherited: bool,
+}
+
+impl Tally {
+    fn get_threshold(&self, parameters: &Parameters) -> usize {
+        if self.is_unclaimed {
+            parameters.two_thirds()
+        } else {
+            parameters.confirmation_threshold()
+        }
+    }
+
+    fn has_enough_holders(&self, parameters: &Parameters) -> bool {
+        self.holders.len() >= self.get_threshold(parameters)
+            || self.is_inherited && !self.is_unclaimed
+    }
+
+    /// This validator does not hold the report either.
+    fn is_refuted(&self, parameters: &Parameters) -> bool {
+        self.denial_count + self.get_threshold(parameters) >= parameters.validator_count.into()
+    }
 }
 
 impl Synchronizer {
@@ -179,26 +195,43 @@ impl Synchronizer {
             && entry.anchor_slot >= self.chain.get_retained_start()
     }
 
-    /// Polls the holders of `entries`, and returns whether it has stored any. There are at most
+    /// Polls the holders of `entries`, and returns whether it has stored or claimed any. There are at most
     /// `MAX_REQUESTED_POSITIONS`. Those that may have a receipt and are not stored stay candidates.
     pub(super) async fn admit_candidates(&self, entries: Vec<Entry>) -> Result<bool, RequestError> {
         let (parameters, candidates) = (self.chain.parameters(), &self.custody.candidates);
-        let mut absent = BTreeSet::from_iter(entries.iter().map(get_position));
+        let (catalog, listed) =
+            (&self.custody.catalog, BTreeSet::from_iter(entries.iter().map(get_position)));
+        let mut absent = listed.clone();
         let [mut inherited, mut refuted, mut refused] = [const { BTreeSet::new() }; 3];
         let result = async {
-            absent = self.select_absent(absent.clone()).await?;
-            let positions = Vec::from_iter(absent.iter().copied());
-            let (peers, tallies) = self.count_holders(&positions).await;
-            let (mut admitted, mut sources) = (Vec::new(), BTreeSet::new());
-            for (position, tally) in positions.into_iter().zip(tallies) {
-                if tally.is_inherited || tally.holders.len() >= parameters.confirmation_threshold()
-                {
+            absent = self.select_absent(listed.clone()).await?;
+            let mut tallies = BTreeMap::new();
+            for position in listed {
+                let is_unclaimed = !absent.contains(&position);
+                if !is_unclaimed || catalog.is_unclaimed(position) {
+                    tallies.insert(position, Tally { is_unclaimed, ..Tally::default() });
+                }
+            }
+            // Release 0.3.0 claims withdrawn shards too, but after the first block fewer than a third run it.
+            let may_claim = self.chain.get_ledger_head().is_some();
+            let peers = self.count_holders(&mut tallies).await;
+            let (mut admitted, mut claimed, mut sources) =
+                (Vec::new(), Vec::new(), BTreeSet::new());
+            for (position, tally) in tallies {
+                if !tally.has_enough_holders(parameters) {
+                    refuted.extend(tally.is_refuted(parameters).then_some(position));
+                } else if tally.is_unclaimed {
+                    claimed.push(position);
+                } else {
                     admitted.push(position);
                     inherited.extend(tally.is_inherited.then_some(position));
                     sources.extend(tally.holders);
-                } else if tally.denial_count + 1 >= parameters.two_thirds() {
-                    refuted.insert(position);
                 }
+            }
+            let has_claimed = may_claim && !claimed.is_empty();
+            if has_claimed {
+                let unclaimed = catalog.unclaimed.clone();
+                run_blocking(Pool::Short, move || unclaimed.remove_reports(claimed)).await;
             }
             let mut sources = Vec::from_iter(sources.into_iter().map(|index| peers[index].clone()));
             sources.extend(self.list_unreleased_predecessors());
@@ -210,14 +243,19 @@ impl Synchronizer {
             let stored = self.store_guarantees(Origin::Admitted, guarantees).await?;
             self.refresh_inventory().await?;
             stored.iter().for_each(|position| _ = absent.remove(position));
-            Ok(!stored.is_empty())
+            Ok(has_claimed || !stored.is_empty())
         }
         .await;
         for entry in entries {
             let position = get_position(&entry);
             let is_pending =
                 self.read_ledger(|state| state.get_status(&entry)) == Some(Status::Pending);
-            if !absent.contains(&position) || refuted.contains(&position) && !is_pending {
+            let is_absent = absent.contains(&position);
+            let is_needed = match is_absent {
+                true => is_pending || !refuted.contains(&position),
+                false => is_pending && catalog.is_unclaimed(position),
+            };
+            if !is_needed {
                 candidates.remove(&entry);
             } else {
                 candidates.insert(entry, None);
@@ -226,7 +264,7 @@ impl Synchronizer {
                     &entry,
                     parameters.slot_duration(),
                     is_refused && inherited.contains(&position),
-                    is_refused || refuted.contains(&position),
+                    is_refused || refuted.contains(&position) || !is_absent,
                 );
             }
         }
@@ -240,18 +278,18 @@ impl Synchronizer {
         unreleased.map(|tenure| tenure.holder.to_peer()).collect()
     }
 
-    /// Asks validators until each of `positions` is admitted or refuted. The tallies name holders by
-    /// their index in the returned peers.
-    async fn count_holders(&self, positions: &[ListPosition]) -> (Vec<PeerDetails>, Vec<Tally>) {
-        let (parameters, mut tallies) =
-            (self.chain.parameters(), vec![Tally::default(); positions.len()]);
+    /// Asks validators until each of `tallies` is decided. They name holders by their index in the
+    /// returned peers.
+    async fn count_holders(&self, tallies: &mut BTreeMap<ListPosition, Tally>) -> Vec<PeerDetails> {
+        let (parameters, positions) =
+            (self.chain.parameters(), &Vec::from_iter(tallies.keys().copied()));
         if positions.is_empty() {
-            return Default::default();
+            return Vec::new();
         }
         for peer in self.list_unreleased_predecessors() {
             let reply = self.check_shards(&peer, positions).await.unwrap_or_default();
             tallies
-                .iter_mut()
+                .values_mut()
                 .zip(reply)
                 .for_each(|(tally, is_held)| tally.is_inherited |= is_held);
         }
@@ -260,22 +298,19 @@ impl Synchronizer {
         for (index, peer) in peers.iter().enumerate() {
             queries.push(async move { (index, self.check_shards(peer, positions).await) });
         }
-        let threshold = parameters.confirmation_threshold();
         let add_reply = |(index, reply): (usize, Result<Vec<bool>, _>)| {
-            for (tally, is_held) in tallies.iter_mut().zip(reply.unwrap_or_default()) {
-                tally.holders.extend((is_held && tally.holders.len() < threshold).then_some(index));
+            for (tally, is_held) in tallies.values_mut().zip(reply.unwrap_or_default()) {
+                let is_counted = is_held && tally.holders.len() < tally.get_threshold(parameters);
+                tally.holders.extend(is_counted.then_some(index));
                 tally.denial_count += usize::from(!is_held);
             }
-            // This validator lacks the shard too.
             let is_decided = |tally: &Tally| {
-                tally.is_inherited
-                    || tally.holders.len() == threshold
-                    || tally.denial_count + 1 >= parameters.two_thirds()
+                tally.has_enough_holders(parameters) || tally.is_refuted(parameters)
             };
-            if tallies.iter().all(is_decided) { Decision::Stop } else { Decision::Continue }
+            if tallies.values().all(is_decided) { Decision::Stop } else { Decision::Continue }
         };
         Fanout::new(queries, CONCURRENT_QUERY_COUNT).run(add_reply).await;
-        (peers, tallies)
+        peers
     }
 
     /// Keeps the `guarantees` that their group's quota allows, and marks those that an earlier release

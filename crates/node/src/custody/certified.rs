@@ -156,7 +156,7 @@ impl Walker {
     /// Compares the last unread events of each core with the store, and returns whether it could read
     /// any. It blocks on the disk.
     fn read_events(&mut self, is_sweep_due: bool) -> Result<bool, RequestError> {
-        let Synchronizer { custody, inventory, chain, .. } = &*self.synchronizer;
+        let Synchronizer { custody, inventory, .. } = &*self.synchronizer;
         let (core_count, has_capacity) =
             (self.cores.len() as u64, self.absent.len() < MAX_ABSENT_COUNT);
         let (mut events, mut swept_events, mut read_ranges) = (Vec::new(), Vec::new(), Vec::new());
@@ -179,7 +179,7 @@ impl Walker {
         let certified = events.iter().filter(|(_, event)| event.kind == EventKind::Certified);
         let certified = Vec::from_iter(certified.map(|(_, event)| get_position(&event.entry)));
         inventory.verdicts.lock().remove_certified(&certified);
-        custody.catalog.unclaimed.remove_certified(certified, chain.get_retained_start());
+        custody.catalog.unclaimed.remove_reports(certified);
         self.compare_events([events, swept_events].concat())?;
         let has_read = !read_ranges.is_empty();
         for (core, indices) in read_ranges {
@@ -211,7 +211,8 @@ impl Walker {
         let absent = custody.catalog.select_absent(positions.collect())?;
         self.absent = certified.into_iter().filter(|(key, _)| absent.contains(key)).collect();
         for (entry, index) in pending {
-            if absent.contains(&get_position(&entry)) {
+            let position = get_position(&entry);
+            if absent.contains(&position) || custody.catalog.is_unclaimed(position) {
                 custody.candidates.insert(entry, Some(index));
             }
         }
@@ -257,7 +258,7 @@ impl Walker {
             cursor.save(&custody.catalog.store)?;
             let chain = &custody.chain;
             match chain.get_retained_start() >= chain.ledger.get_first_block_slot() {
-                true => custody.catalog.unclaimed.remove_log(),
+                true => custody.catalog.unclaimed.remove_all(),
                 false => Ok(()),
             }
         };

@@ -2,7 +2,8 @@
 //!
 //! That answer rested on validators that lacked the report or had withdrawn it. If such a validator
 //! now stores the shard, the report is *unclaimed*: the shard serves reads, but supports no statement,
-//! assurance or confirmation unless the ledger has certified the report without it.
+//! assurance or confirmation until the ledger has certified the report without it, or two thirds hold
+//! it. An expired report has fewer holders, even if a third lie.
 
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -48,17 +49,14 @@ impl UnclaimedReports {
         self.write_change(true, positions).map(|()| true)
     }
 
-    /// Forgets the `certified` reports, and those that are anchored before `retained_start`.
-    pub fn remove_certified(&self, mut certified: Vec<ListPosition>, retained_start: Slot) {
-        let mut positions = self.positions.lock();
-        *positions = positions.split_off(&ListPosition::from_slot(retained_start));
-        certified.retain(|position| positions.contains(position));
-        drop(positions);
-        // A report that stays unclaimed only lowers the count of its holders.
-        if !certified.is_empty()
-            && let Err(error) = self.write_change(false, &certified)
+    /// Forgets the `reports`, which the ledger has certified or two thirds hold.
+    pub fn remove_reports(&self, mut reports: Vec<ListPosition>) {
+        reports.retain(|&position| self.contains(position));
+        // It is always safe for a report to stay unclaimed.
+        if !reports.is_empty()
+            && let Err(error) = self.write_change(false, &reports)
         {
-            tracing::debug!(%error, "cannot record that unclaimed reports are certified");
+            tracing::debug!(%error, "cannot remove unclaimed reports");
         }
     }
 
@@ -81,8 +79,9 @@ impl UnclaimedReports {
         }
     }
 
-    /// Deletes the log, once the retention of every slot before the ledger's first block has ended.
-    pub fn remove_log(&self) -> Result<(), Error> {
+    /// Forgets all reports, once the retention of every slot before the ledger's first block has ended.
+    pub fn remove_all(&self) -> Result<(), Error> {
+        self.positions.lock().clear();
         if self.files.list_logs()?.iter().any(|name| name == LOG_NAME) {
             *self.log.lock() = None;
             self.files.remove_log(LOG_NAME)?;

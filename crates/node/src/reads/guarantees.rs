@@ -168,10 +168,7 @@ impl Reads {
             return Err(Reason::Oversize);
         }
         let (progress, slot) = (&self.custody.progress, self.chain.get_current_slot());
-        // A comparison adds its candidates before it advances the progress, so that is read first.
-        Ok(progress.is_synced(anchors.clone(), slot)
-            && !self.custody.candidates.has_listed(anchors)
-            && self.custody.catalog.check_index().is_ok())
+        Ok(progress.is_synced(anchors, slot) && self.custody.catalog.check_index().is_ok())
     }
 }
 

@@ -7,7 +7,7 @@ use std::{slice::from_ref, sync::Arc};
 use coreguard_ledger::Request;
 use coreguard_protocol::{
     codec,
-    messages::{GuaranteeLookup, ListPosition, ListRequest, ListResponse, kind},
+    messages::{GuaranteeLookup, ListPosition, ListResponse, kind},
 };
 use coreguard_simulation::{Cluster, ClusterConfig, HostIndex, TestPackage};
 
@@ -116,15 +116,8 @@ fn validator_that_cannot_decide_a_report_calls_only_other_packages_unknown() {
         let unsent = encode_key(&prepare_small(cluster, 1));
         assert_eq!(look_up(cluster, host, &encode_key(&package)).await, GuaranteeLookup::NotSynced);
         assert_eq!(look_up(cluster, host, &unsent).await, GuaranteeLookup::Unknown);
-        let (client, anchor_slot) = (cluster.create_client(), package.signed.anchor_slot);
-        for (first_slot, is_synced) in [(anchor_slot + 1, true), (anchor_slot, false)] {
-            let end_slot = first_slot + 1;
-            let request =
-                codec::encode(&ListRequest { first_slot, end_slot, core: None, after: None });
-            let reply = exchange(client.endpoint(), host, kind::LIST_GUARANTEES, &[&request]).await;
-            let response: ListResponse = codec::decode(&reply.unwrap()[0]).unwrap();
-            assert_eq!(response, ListResponse { is_synced, entries: Vec::new() });
-        }
+        let listed = cluster.create_client().list_guarantees(1, 0..u32::MAX).await;
+        assert!(listed.unwrap().is_empty());
         cluster.restart([holder.unwrap()]).await;
         wait_for_shards(cluster, host, &[package], 12).await;
     });
@@ -182,6 +175,18 @@ fn package_of_an_earlier_release_is_not_certified_through_repair() {
         remove_ledger(cluster).await;
         let (package, others) = guarantee_in_minority(cluster, 4).await;
         check_unclaimed(cluster, &others, &package).await;
+    });
+}
+
+/// Six of nine hold it, so no quorum can have excluded it.
+#[test]
+fn package_of_an_earlier_release_that_two_thirds_hold_is_certified_through_repair() {
+    run_with(build_config(9), async |cluster| {
+        remove_ledger(cluster).await;
+        let (package, others) = guarantee_in_minority(cluster, 6).await;
+        wait_for_shards(cluster, others[0], from_ref(&package), 4).await;
+        resume_ledger(cluster);
+        assert!(cluster.wait_until(30, |cluster| cluster.observer.is_certified(&package)).await);
     });
 }
 
