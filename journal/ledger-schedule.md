@@ -76,6 +76,8 @@ A final record can still differ between validators after a fork, which needs mor
 | `moved_authority_signs_the_record_that_only_a_stopped_validator_holds`, `authority_exits_once_two_thirds_contradict_…` | The first requires one schedule on all validators and a rebuilt file. In the second, the authority never takes the record and keeps running. |
 | The three tests of an interrupted proposal | The same assertions, for a record that is saved and not sent |
 | `network_certifies_after_5000_full_size_edits_…` | 4,990 of the records are from before the first block, and one empty disk fetches them all. In blocks, they would keep 475 MB in each state. |
+| `signing::failure_mode_2_…_when_all_floors_are_lost_too` | It also deletes the ledgers, whose heads otherwise keep the slots from repeating. |
+| `status::validators_of_the_oldest_release_answer_and_have_a_quorum` | `validators_of_an_earlier_release_…`: the mock serves CE 233 in place of CE 210. Clients no longer fetch records from running validators of 0.1.0. |
 | `client_and_node_get_the_schedule_from_a_bootstrap_peer` | Three validators hold the record, because they have no ledger. |
 | System: `test_certified_package_is_withdrawn`, `test_package_of_both_sides_is_unreadable`, and the two `…_stops_listing` after a repair | `test_two_authorities_split_schedule` |
 | System: `test_confirmed_record_never_replaced`, `test_manual_repair_keeps_proposal` | `test_fork_is_never_repaired`, which follows the guide |
