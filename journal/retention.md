@@ -43,12 +43,14 @@ If both the package and its expired parent have two certified reports, no data i
 |---|---|---|
 | `expired_package_is_refused_after_downtime_of_all_validators` (an expected failure) | Replaced by `downtime_of_all_validators_does_not_count_as_retention` | Downtime and a jump look alike, so no fix exists. Reads, receipts and listings now agree on the later end. |
 | `data_expires_while_a_third_of_the_validators_is_down` | Replaced by `data_expires_while_a_quorum_is_up` and `halted_ledger_deletes_nothing` | The promise changed: deletion needs a quorum. |
-| `data_expires_at_the_end_of_retention_and_not_before` | Waits up to two slots for the head before it expects `Expired` | The clock no longer decides. |
+| `overtaken_package_is_not_denied` (RPC) | Requires a receipt instead of an error | That issue is fixed. |
+| `data_expires_at_the_end_of_retention_and_not_before`, `expired_import_is_refused` | Wait up to two slots for the head before they expect `Expired` | The clock no longer decides. |
 | `read_by_root_prefers_a_package_that_outlasts_it` | Halts the ledger in its second half | It relied on the 2.5 s by which deletion followed the clock. |
 | `validator_that_starts_after_the_retention_of_the_schedule_…` | No longer requires the expired data to stay for a period | The head is copied. |
 | `fast_client_clock_hides_nothing_…`, `empty_disk_lists_no_open_slots_without_a_quorum`, `validator_that_missed_a_package_during_a_jump_…`, `successors_that_cannot_verify_a_certified_package_…` | Require the right answer where they required an error | The ledger knows it. |
 | Four simulation tests and two system tests that lose `state/running-time` | Lose `ledger/` | The running time is there. With all ledgers lost, deletion may take a whole period, as before. |
 | Five upgrade tests of `retention.rs` | Merged into `upgrades.rs`, which also removes `ledger/` and has the state of 0.3.0 | A directory with a ledger is no upgrade. With half upgraded, nothing is deleted now. |
+| `test_successor_forgets_exclusions.py` | Its setup requires that the holder serves the report, not that it assures it. The current client obtains `Expired`. | No validator assures an expired package now. |
 | `test_second_upgrade_stops_deletion.py` | Rolls back to 7ca1b54f, and removes `ledger/` as the guide says | Older releases no longer upgrade in batches. |
 | `successor_logs_the_end_of_its_root_repair_…`, `sweep_resumes_after_a_restart`, `false_exclusion_of_a_report_…`, `validator_that_omits_a_report_and_calls_it_missing_…` | Deleted | They test a log line and messages that are gone. |
 | `root_repair_continues_…`, `refilled_validators_do_not_confirm_one_of_two_roots`, `refilled_validator_does_not_copy_a_root_…` | Cut the validator off, certify two real reports, and let six of nine deny | Refilled validators no longer ask their peers for roots. |

@@ -53,6 +53,8 @@ async def count_assurers(cluster, signers, holder, package, stopped_nodes):
         for node in stopped_nodes:
             node.start()
         await asyncio.sleep(25)
+        reply = await endpoint.send_request(holder.address, 136, [guarantee.report.hash])
+        require(reply, "the holder does not have the report")
         replies = await asyncio.gather(
             *[
                 endpoint.send_request(node.address, 206, [guarantee.report.hash])
@@ -93,6 +95,5 @@ def test_successor_forgets_exclusions(cluster):
     for node in signers:
         node.stop(signal.SIGTERM)
     count = asyncio.run(count_assurers(cluster, signers, holder, package, stopped_nodes))
-    require(count > 0, "the holder does not assure its shard")
     summary = f"{count} honest validators and 2 mocks assure an expired package; the quorum is 5"
     assert count + len(signers) < 5, summary
