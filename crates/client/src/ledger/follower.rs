@@ -70,7 +70,7 @@ impl Client {
             cursor,
             steps: VecDeque::new(),
             guarantees: BTreeMap::new(),
-            wait: self.get_max_head_age(),
+            wait: self.get_first_wait(),
         })
     }
 
@@ -94,7 +94,12 @@ impl Client {
         };
         let _ = timeout(GUARANTEES_TIMEOUT, receive).await;
         let first_slot = entries.iter().map(|entry| entry.anchor_slot).min()?;
-        Box::pin(self.fetch_epochs_since(first_slot)).await.ok()?;
+        // The local clock may be behind the head's, and a guarantee's slot follows its anchor.
+        let (parameters, head) = (self.parameters(), self.get_ledger_head()?);
+        let head_slot = parameters.get_slot(Duration::from_millis(head.time_ms));
+        let epochs = parameters.get_epoch_range(first_slot..=head_slot);
+        let epochs = epochs.start..epochs.end.min(head.schedule_end_epoch);
+        Box::pin(self.fetch_epochs(epochs)).await.ok()?;
         let schedule = self.schedule.clone();
         let verify = move || VerifiedGuarantee::verify_all(&*schedule, found);
         Some(run_blocking(Pool::Short, verify).await.into_iter().flatten().collect())
@@ -180,7 +185,7 @@ impl LedgerFollower {
     /// Returns the next selected event without passing it, or `None` if the cursor has moved and
     /// there is none yet.
     async fn find_selected_event(&mut self) -> Result<Option<Event>, Error> {
-        let mut has_moved = false;
+        let (mut has_moved, mut retry_delay) = (false, RETRY_DELAY);
         loop {
             let first_retained = self.update_start();
             self.steps.extend(std::iter::from_fn(|| self.merger.pop_step()));
@@ -209,7 +214,8 @@ impl LedgerFollower {
                     tracing::warn!(%error, "cannot read the ledger; retrying");
                     self.client.ledger.forget_preferred_peer();
                     Box::pin(self.client.sync_clock()).await;
-                    sleep(RETRY_DELAY).await;
+                    sleep(self.client.draw_duration(retry_delay / 2..=retry_delay)).await;
+                    retry_delay = increase_wait(retry_delay);
                 }
             }
         }
@@ -244,11 +250,11 @@ impl LedgerFollower {
                     self.wait = increase_wait(self.wait);
                     return Ok(Vec::new());
                 };
-                self.wait = client.get_max_head_age();
+                self.wait = client.get_first_wait();
                 return Ok(client.verify_ranges(&header, &queries, answer).unwrap_or_default());
             }
         }
-        self.wait = client.get_max_head_age();
+        self.wait = client.get_first_wait();
         client.fetch_event_pages(self.cursor.position, starts, Slot::MAX).await
     }
 
@@ -295,6 +301,8 @@ impl LedgerFollower {
         let mut found = client.request_guarantees(&entries).await.unwrap_or_default();
         if !found.iter().any(|guarantee| Entry::from(guarantee) == first) {
             client.ledger.forget_preferred_peer();
+            // A slow clock selects validators that may have been replaced.
+            client.sync_clock().await;
             let keys = [GuaranteeKey::Report(first.report_hash.into())];
             match client.recovery.find_guarantees(&keys, TrafficClass::Reads).await {
                 Ok(guarantees) if !guarantees[0].is_empty() => found.extend(guarantees.concat()),
