@@ -1,9 +1,9 @@
 //! JAMNP-S justifications: Merkle co-paths from root to leaf, as
 //! `[0 ++ Hash OR 1 ++ Hash ++ Hash OR 2 ++ Segment Shard]`.
 
-use crate::blake2b::{NODE_PREFIX, hash_one};
+use crate::blake2b::{NODE_PREFIX, hash_into};
 use crate::merkle::walk_path;
-use crate::{Error, HASH_LEN, Hash};
+use crate::{Error, HASH_LEN, Hash, ZERO_HASH};
 
 /// An entry's length determines its discriminator: a segment shard's length divides 4104, so it
 /// is never 32 or 64.
@@ -77,16 +77,31 @@ pub(crate) struct CoPath<'a> {
 
 impl CoPath<'_> {
     pub fn compute_root(&self, leaf: &[u8]) -> Hash {
-        let mut children = Vec::with_capacity(2 * leaf.len().max(HASH_LEN));
-        let mut digest: Option<Hash> = None;
-        for &(sibling, is_sibling_left) in self.siblings.iter().rev() {
-            let node = digest.as_ref().map_or(leaf, |digest| digest);
+        compute_path_roots(&[(self, leaf)])[0]
+    }
+}
+
+/// Returns the root of each co-path with its leaf. The nodes of one level share the SIMD lanes.
+pub(crate) fn compute_path_roots(paths: &[(&CoPath, &[u8])]) -> Vec<Hash> {
+    let depth = paths.iter().map(|(path, _)| path.siblings.len()).max().unwrap_or(0);
+    let (mut nodes, mut digests) = (vec![ZERO_HASH; paths.len()], Vec::new());
+    let (mut children, mut ranges) = (Vec::new(), Vec::with_capacity(paths.len()));
+    for level in (0..depth).rev() {
+        children.clear();
+        ranges.clear();
+        for (index, &(path, leaf)) in paths.iter().enumerate() {
+            let Some(&(sibling, is_sibling_left)) = path.siblings.get(level) else { continue };
+            let node = if level + 1 == path.siblings.len() { leaf } else { &nodes[index] };
             let (left, right) = if is_sibling_left { (sibling, node) } else { (node, sibling) };
-            children.clear();
+            let start = children.len();
             children.extend_from_slice(left);
             children.extend_from_slice(right);
-            digest = Some(hash_one(Some(NODE_PREFIX), &children));
+            ranges.push((index, start..children.len()));
         }
-        digest.expect("a tree of two or more leaves has no empty co-path")
+        digests.resize(ranges.len(), ZERO_HASH);
+        let inputs = ranges.iter().map(|(_, range)| &children[range.clone()]);
+        hash_into(Some(NODE_PREFIX), inputs, &mut digests);
+        ranges.iter().zip(&digests).for_each(|(&(index, _), &digest)| nodes[index] = digest);
     }
+    nodes
 }

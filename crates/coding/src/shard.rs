@@ -6,7 +6,7 @@ use bytes::Bytes;
 
 use crate::blake2b::{hash_many, hash_one};
 use crate::error::{check_len, count_items};
-use crate::justification::{CoPath, Reader, append_entry};
+use crate::justification::{CoPath, Reader, append_entry, compute_path_roots};
 use crate::merkle::{Tree, compute_roots};
 use crate::{Code, Error, HASH_LEN, Hash, count_proof_pages};
 
@@ -64,11 +64,12 @@ impl Commitment {
         path: &CoPath,
         digest: ShardDigest,
     ) -> Result<ShardDigest, Error> {
-        let leaf = [digest.bundle_shard_hash, digest.segment_shards_root];
-        if path.compute_root(leaf.as_flattened()) != self.erasure_root {
-            return Err(Error::RootMismatch { index });
-        }
-        Ok(digest)
+        let root = path.compute_root(digest.to_leaf().as_flattened());
+        self.compare_root(index, root).map(|()| digest)
+    }
+
+    fn compare_root(&self, index: u16, root: Hash) -> Result<(), Error> {
+        if root == self.erasure_root { Ok(()) } else { Err(Error::RootMismatch { index }) }
     }
 }
 
@@ -79,6 +80,12 @@ pub struct ShardDigest {
     pub bundle_shard_hash: Hash,
     /// The root of the tree over the segment shards, which is zero without exports.
     pub segment_shards_root: Hash,
+}
+
+impl ShardDigest {
+    fn to_leaf(self) -> [Hash; 2] {
+        [self.bundle_shard_hash, self.segment_shards_root]
+    }
 }
 
 /// One validator's part of a package: the three messages of a CE 137 response, in wire form.
@@ -162,13 +169,18 @@ pub fn verify_shards(claims: &[ShardClaim]) -> Vec<Result<ShardDigest, Error>> {
     let paths = Vec::from_iter(
         claims.iter().map(|claim| claim.shard.parse(&claim.commitment, claim.index)),
     );
-    let well_formed = claims.iter().zip(&paths).filter(|(_, path)| path.is_ok());
-    let mut digests =
-        compute_digests(&Vec::from_iter(well_formed.map(|(claim, _)| claim))).into_iter();
+    let (well_formed, valid_paths): (Vec<_>, Vec<_>) = (claims.iter().zip(&paths))
+        .filter_map(|(claim, path)| Some((claim, path.as_ref().ok()?)))
+        .unzip();
+    let digests = compute_digests(&well_formed);
+    let leaves = Vec::from_iter(digests.iter().copied().map(ShardDigest::to_leaf));
+    let leaves = leaves.iter().map(|leaf| leaf.as_flattened());
+    let roots = compute_path_roots(&Vec::from_iter(valid_paths.into_iter().zip(leaves)));
+    let mut results = digests.into_iter().zip(roots);
     let verify_claim = |(claim, path): (&ShardClaim, Result<CoPath, Error>)| {
-        let path = path?;
-        let digest = digests.next().expect("each well-formed claim has a digest");
-        claim.commitment.check_root(claim.index, &path, digest)
+        path?;
+        let (digest, root) = results.next().expect("each well-formed claim has a digest");
+        claim.commitment.compare_root(claim.index, root).map(|()| digest)
     };
     claims.iter().zip(paths).map(verify_claim).collect()
 }

@@ -5,10 +5,10 @@
 
 use std::sync::LazyLock;
 
-use blstrs::{Bls12, G1Affine, G1Projective, G2Affine, G2Prepared, G2Projective, Scalar};
+use blst::{Pairing, blst_fp12};
+use blstrs::{G1Affine, G1Projective, G2Affine, G2Projective, Scalar};
 use coreguard_protocol::{Seed, codec::Encode, memo::Memo};
-use group::{Curve, Group};
-use pairing::{MillerLoopResult, MultiMillerLoop};
+use group::{Curve, CurveAffine, Group};
 use sha2::{Digest, Sha512};
 
 use crate::tree::hash_value;
@@ -102,10 +102,18 @@ impl HashedMessage {
             hash_value(&(point, key.to_compressed(), signature))
         };
         VALIDITY.get_pure(hash_inputs, || {
-            let [point, prepared] = [self.point, signature].map(G2Prepared::from);
-            let product =
-                Bls12::multi_miller_loop(&[(&key, &point), (&NEGATED_GENERATOR, &prepared)]);
-            bool::from(signature.is_torsion_free() & product.final_exponentiation().is_identity())
+            // The Miller loop is undefined for the identity.
+            let [is_key_zero, is_signature_zero] =
+                [key.is_identity(), signature.is_identity()].map(bool::from);
+            if is_key_zero || is_signature_zero {
+                return is_key_zero && is_signature_zero;
+            }
+            // `blstrs` would run one loop for each pair, where `blst` shares their squarings.
+            let mut product = Pairing::new(true, CIPHERSUITE);
+            product.raw_aggregate(self.point.as_ref(), key.as_ref());
+            product.raw_aggregate(signature.as_ref(), NEGATED_GENERATOR.as_ref());
+            bool::from(signature.is_torsion_free())
+                && product.as_fp12().final_exp() == blst_fp12::default()
         })
     }
 }
