@@ -43,4 +43,11 @@ With one validator down, a listing still fails as possibly incomplete. The ledge
 | The three system tests of invented reports | The liar lists the report over CE 208, and two resume from a cursor that has it. Their faults halt the ledger, so they now also wait until the slot has expired. |
 | `follow/test_failed_lookup_skips_waiting_package.py` | It writes the cursor itself, since a pause of the validators no longer makes a certified package wait in one. |
 | `listing/test_schedule_end_stops_listing.py` | Python's packages come from `IncompleteListingError`, as the CLI's always came with an exit status of 1. It requires that both say so. |
+| `lost_disks_lower_the_holder_count` | It blocks repair, which now restores the shards although one validator is down. |
+| `waiting_builder_has_its_slot_closed_early` | Only renamed, since no request closes a slot. |
+| Python's `test_receipt_of_a_successor_needs_confirmed_records` | It waits for the first block, before which the authority defers a replacement. |
 | The black box | Mocks falsify CE 226 in place of CE 214 and 215. The upgrade changes the clients first. |
+
+## What stays open
+
+`outcomes/test_undecided_with_one_validator_down.py` still fails. Two of six hold the report, three deny it and one is silent, so it has too few holders for a repair and too few denials for a drop. The same split exists at any size, and `bugs/undecided-with-one-validator-down.md` shows that either decision is wrong in some history.

@@ -1,6 +1,6 @@
 //! Counts the holders of a few retained packages (CE 208 and 232).
 
-use std::{collections::BTreeSet, ops::Range, slice};
+use std::{cmp::Reverse, collections::BTreeSet, ops::Range, slice};
 
 use coreguard_protocol::{
     Epoch, MAX_CLOCK_SKEW, PeerDetails, Slot, ValIndex, VerifiedGuarantee,
@@ -87,7 +87,8 @@ impl Client {
             holder_count >= parameters.quorum().min(counts.answer_count)
                 || status.slot >= parameters.get_decided_slot(position.anchor_slot)
         });
-        candidates.sort_unstable();
+        // A validator that is behind the ledger may refuse the whole request. It lacks the newest packages.
+        candidates.sort_unstable_by_key(|&(count, position)| (count, Reverse(position)));
         let take_sample = async |&(_, position): &(usize, ListPosition)| {
             let page_index = pages.iter().position(|page| page.contains(&position))?;
             self.sample_package(epoch, &listers[page_index], position).await

@@ -46,7 +46,13 @@ fn lost_disks_lower_the_holder_count() {
         certify_small(cluster, 0).await;
         cluster.wait_slots(30).await;
         cluster.kill([3]);
-        (0..3).for_each(|host| cluster.wipe_disk(host));
+        for host in 0..3 {
+            cluster.wipe_disk(host);
+            // Repair would restore their shards.
+            cluster.get_host(host).behavior.lock().rewrite = Some(Box::new(|context, message| {
+                (!is_shard_kind(context.kind)).then_some(message)
+            }));
+        }
         cluster.restart(0..3).await;
         cluster.wait_slots(30).await;
         assert_eq!(sample_counts(cluster).await, [2]);
