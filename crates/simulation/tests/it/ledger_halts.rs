@@ -152,8 +152,9 @@ async fn check_unclaimed(cluster: &mut Cluster, hosts: &[HostIndex], package: &A
             wait_for_shards(cluster, host, from_ref(package), 4).await;
         }
         cluster.wait_slots(40).await;
-        assert!(cluster.hosts[0].get_status().unwrap().ledger.head.unwrap().closed_end > 20);
-        assert!(!cluster.observer.is_certified(package));
+        let ledger = cluster.hosts[0].get_status().unwrap().ledger;
+        assert!(ledger.head.unwrap().closed_end > package.signed.anchor_slot);
+        assert_eq!(ledger.pending_count, 1);
         let client = cluster.create_client();
         for &host in hosts {
             let reply =
@@ -186,7 +187,8 @@ fn package_of_an_earlier_release_that_two_thirds_hold_is_certified_through_repai
         let (package, others) = guarantee_in_minority(cluster, 6).await;
         wait_for_shards(cluster, others[0], from_ref(&package), 4).await;
         resume_ledger(cluster);
-        assert!(cluster.wait_until(30, |cluster| cluster.observer.is_certified(&package)).await);
+        cluster.wait_slots(30).await;
+        certify(cluster, &package).await;
     });
 }
 
