@@ -30,9 +30,11 @@ A successor may store two quotas of one group. It fills one before it can know w
 - **"Completeness needs only the certified events."** A random seed found a validator that was complete without a pending package that had a receipt, after a poll that silent holders left undecided. Such a report now limits `complete_anchor_end`, but adds to no count, so liars keep nobody among the `incomplete_validators`.
 - **"A listing is unsynced while a candidate is undecided."** One validator down and a report that only its signers held then stopped `list` on all cores during a halt. Any two thirds of the listings include a correct holder anyway.
 - **"After a common restart, the ledger covers the gap within two slots."** At 96 validators it did not. The listings are now compared as soon as the head is confirmed and old.
+- **"An event count identifies what was compared."** A review found that another branch reuses the indices, so the cursor also has one event. It also found that a candidate was forgotten at its certification, before the walk had read that event. Only the walk removes decided candidates now.
 
 ## Limits
 
+- Beyond 65,536 candidates, which takes groups far over their quota, further ones limit `complete_anchor_end` only until a restart, and keep no predecessor from being released.
 - A poll sends 36 bytes per report to up to two thirds of the validators. For reports that were missed during a halt, that is about 18 KB each at 1,023 validators, by calculation.
 - A report whose slot has settled with a third or fewer holders is dropped, although its signers' caches could still supply the shards. It used to get a receipt.
 - No run at full count has measured this design.

@@ -43,6 +43,8 @@ struct Table {
     entries: BTreeMap<Entry, Candidate>,
     /// The number of `entries` with each key.
     key_counts: BTreeMap<GuaranteeKey, usize>,
+    /// The first anchor slot of a candidate that did not fit.
+    overflow_start: Option<Slot>,
 }
 
 struct Candidate {
@@ -84,7 +86,7 @@ impl Candidates {
     pub(super) fn find_first_needed(&self) -> Option<Slot> {
         let table = self.0.lock();
         let needed = table.entries.iter().filter(|(_, each)| !each.is_dispensable);
-        needed.map(|(entry, _)| entry.anchor_slot).min()
+        needed.map(|(entry, _)| entry.anchor_slot).chain(table.overflow_start).min()
     }
 
     pub(super) fn list_sources(&self) -> Vec<(Entry, Option<u64>)> {
@@ -92,7 +94,7 @@ impl Candidates {
     }
 
     pub(super) fn insert(&self, entry: Entry, event_index: Option<u64>) {
-        let Table { entries, key_counts } = &mut *self.0.lock();
+        let Table { entries, key_counts, overflow_start } = &mut *self.0.lock();
         if let Some(candidate) = entries.get_mut(&entry) {
             candidate.event_index = event_index.or(candidate.event_index);
         } else if entries.len() < MAX_CANDIDATE_COUNT {
@@ -101,11 +103,13 @@ impl Candidates {
                 Candidate { event_index, retry: None, is_over_quota: false, is_dispensable: false },
             );
             list_keys(&entry).into_iter().for_each(|key| *key_counts.entry(key).or_default() += 1);
+        } else {
+            *overflow_start = overflow_start.iter().copied().chain([entry.anchor_slot]).min();
         }
     }
 
-    fn remove(&self, entry: &Entry) {
-        let Table { entries, key_counts } = &mut *self.0.lock();
+    pub(super) fn remove(&self, entry: &Entry) {
+        let Table { entries, key_counts, .. } = &mut *self.0.lock();
         for key in entries.remove(entry).into_iter().flat_map(|_| list_keys(entry)) {
             if let Some(count) = key_counts.remove(&key).filter(|&count| count > 1) {
                 key_counts.insert(key, count - 1);
@@ -176,11 +180,6 @@ impl Synchronizer {
         let candidates = &self.custody.candidates;
         loop {
             sleep(self.chain.parameters().slot_duration() / 4).await;
-            for (entry, _) in candidates.list_sources() {
-                if !self.is_undecided(&entry) {
-                    candidates.remove(&entry);
-                }
-            }
             let due = candidates.select_due();
             if !due.is_empty() && !self.admit_candidates(due).await.unwrap_or(false) {
                 sleep(self.get_sweep_interval() / PAUSE_DIVISOR).await;
@@ -342,10 +341,10 @@ impl Synchronizer {
                     if is_storable { total_cost } else { stored_cost },
                 );
                 if is_storable {
-                    let is_early = position.anchor_slot < chain.ledger.get_first_block_slot();
-                    let may_be_excluded =
-                        !is_inherited || position.anchor_slot < catalog.unclaimed.excluded_end;
-                    unclaimed.extend((is_early && may_be_excluded).then_some(position));
+                    let slot = position.anchor_slot;
+                    let may_be_excluded = slot < catalog.unclaimed.excluded_end
+                        || !is_inherited && slot < chain.ledger.get_first_block_slot();
+                    unclaimed.extend(may_be_excluded.then_some(position));
                     selected.push(guarantee);
                 }
             }

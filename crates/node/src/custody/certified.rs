@@ -3,8 +3,8 @@
 
 use std::{collections::BTreeMap, mem, ops::Range, sync::Arc};
 
-use coreguard_ledger::{Entry, Event, EventKind, State, Status};
-use coreguard_protocol::{CoreIndex, Slot, messages::ListPosition};
+use coreguard_ledger::{CoreSummary, Entry, Event, EventKind, State, Status};
+use coreguard_protocol::{CoreIndex, Hash, Slot, messages::ListPosition};
 use coreguard_runtime::{Pool, run_blocking};
 use rand::Rng;
 use rangemap::RangeSet;
@@ -30,7 +30,7 @@ const MAX_SOURCE_COUNT: usize = 16;
 
 /// What the walk needs of a head.
 pub(super) struct Head {
-    event_counts: Vec<u64>,
+    summaries: Vec<CoreSummary>,
     pub closed_end: Slot,
     /// The head's slot, if the ledger is neither halted nor behind with its entries.
     pub current_slot: Option<Slot>,
@@ -39,6 +39,10 @@ pub(super) struct Head {
 #[derive(Default)]
 struct CoreWalk {
     event_count: u64,
+    /// The root of those events, unless no head was seen since the start.
+    root: Option<Hash>,
+    /// As in [`CoreCursor`]. It is read again after each change of `root`.
+    last_event: Option<(u64, Event)>,
     /// The indices of the events that are still to be compared with the store.
     unread: RangeSet<u64>,
     /// The sweep continues before this index. It finds losses that no checkpoint shows.
@@ -63,7 +67,8 @@ impl Synchronizer {
         let mut cores = Vec::from_iter(cores.into_iter().map(|cursor| CoreWalk {
             event_count: cursor.event_count,
             unread: cursor.unchecked.into_iter().filter(|range| !range.is_empty()).collect(),
-            sweep_end: 0,
+            last_event: cursor.last_event,
+            ..CoreWalk::default()
         }));
         cores.resize_with(self.chain.parameters().core_count().into(), CoreWalk::default);
         let mut walker = Walker { synchronizer: self.clone(), cores, absent: BTreeMap::new() };
@@ -100,7 +105,7 @@ impl Synchronizer {
                 && state.get_slot() >= min_slot
                 && closed_end >= state.get_settled_end().saturating_sub(MAX_LAG_SLOTS);
             Head {
-                event_counts: cores.map(|core| state.get_core_summary(core).event_count).collect(),
+                summaries: cores.map(|core| state.get_core_summary(core)).collect(),
                 closed_end,
                 current_slot: is_current.then(|| state.get_slot()),
             }
@@ -108,16 +113,33 @@ impl Synchronizer {
     }
 }
 
+impl CoreWalk {
+    fn follow_head(&mut self, &CoreSummary { event_count, root, .. }: &CoreSummary) {
+        if self.root.replace(root) == Some(root) {
+            return;
+        }
+        // After the loss of the ledger's log, the head has fewer events than the cursor.
+        if event_count < self.event_count {
+            *self = Self { root: Some(root), ..Self::default() };
+        }
+        let added = mem::replace(&mut self.event_count, event_count)..event_count;
+        self.unread.extend(Some(added).filter(|added| !added.is_empty()));
+        self.unread.extend(self.last_event.map(|(index, _)| index..index + 1));
+    }
+}
+
 impl Walker {
     /// Returns whether the next step can advance at once.
     async fn run_step(mut self, is_sweep_due: bool) -> (bool, Self) {
         let synchronizer = self.synchronizer.clone();
+        // They limit the completeness until the walk of a later head has taken their place.
+        let candidates = &synchronizer.custody.candidates;
+        let mut decided = candidates.list_sources();
+        decided.retain(|(entry, _)| !synchronizer.is_undecided(entry));
+        let remove_decided = || decided.iter().for_each(|(entry, _)| candidates.remove(entry));
         let Some(head) = synchronizer.read_head() else { return (false, self) };
-        for (core, &event_count) in self.cores.iter_mut().zip(&head.event_counts) {
-            // After the loss of the ledger's log, the head has fewer events than the cursor.
-            core.unread.remove(event_count..u64::MAX);
-            let added = mem::replace(&mut core.event_count, event_count)..event_count;
-            core.unread.extend(Some(added).filter(|added| !added.is_empty()));
+        for (core, summary) in self.cores.iter_mut().zip(&head.summaries) {
+            core.follow_head(summary);
         }
         let mut has_read = Ok(false);
         if is_sweep_due || self.has_unread_events() || !self.absent.is_empty() {
@@ -132,6 +154,7 @@ impl Walker {
         let progress = &synchronizer.custody.progress;
         if self.has_unread_events() {
             progress.set_walk(None);
+            remove_decided();
             return (has_read.unwrap_or(false), self);
         }
         let mut overdue =
@@ -139,6 +162,7 @@ impl Walker {
         let absent_slots =
             overdue.next().map(|first| first..overdue.next_back().unwrap_or(first) + 1);
         progress.set_walk(Some(Walk { closed_end: head.closed_end, absent_slots }));
+        remove_decided();
         progress.extend_coverage(head.current_slot.unwrap_or(head.closed_end), head.closed_end);
         (false, self)
     }
@@ -161,7 +185,8 @@ impl Walker {
             (self.cores.len() as u64, self.absent.len() < MAX_ABSENT_COUNT);
         let (mut events, mut swept_events, mut read_ranges) = (Vec::new(), Vec::new(), Vec::new());
         for core in (0..core_count as CoreIndex).filter(|_| has_capacity) {
-            let CoreWalk { event_count, unread, sweep_end } = &mut self.cores[usize::from(core)];
+            let CoreWalk { event_count, unread, sweep_end, .. } =
+                &mut self.cores[usize::from(core)];
             let read_suffix = |indices, max_count: u64, events: &mut _| {
                 self.synchronizer.read_suffix(core, indices, max_count / core_count, events)
             };
@@ -176,6 +201,13 @@ impl Walker {
                 *sweep_end = swept.unwrap_or_default().start;
             }
         }
+        let mut forked_cores = Vec::new();
+        for &(index, event) in &events {
+            let last_event = self.cores[usize::from(event.entry.core)].last_event;
+            if last_event.is_some_and(|last| last.0 == index && last.1 != event) {
+                forked_cores.push(event.entry.core);
+            }
+        }
         let certified = events.iter().filter(|(_, event)| event.kind == EventKind::Certified);
         let certified = Vec::from_iter(certified.map(|(_, event)| get_position(&event.entry)));
         inventory.verdicts.lock().remove_certified(&certified);
@@ -183,7 +215,16 @@ impl Walker {
         self.compare_events([events, swept_events].concat())?;
         let has_read = !read_ranges.is_empty();
         for (core, indices) in read_ranges {
-            self.cores[usize::from(core)].unread.remove(indices);
+            let walk = &mut self.cores[usize::from(core)];
+            walk.unread.remove(indices);
+            if forked_cores.contains(&core) {
+                walk.unread.insert(0..walk.event_count);
+                walk.last_event = None;
+            } else if walk.unread.is_empty() {
+                let mut last = Vec::new();
+                self.synchronizer.read_suffix(core, 0..walk.event_count, 1, &mut last);
+                walk.last_event = last.pop().or(walk.last_event);
+            }
         }
         Ok(has_read)
     }
@@ -194,12 +235,19 @@ impl Walker {
         let mut certified = self.absent.clone();
         let mut pending = BTreeMap::<Entry, u64>::new();
         for (index, Event { kind, entry, .. }) in events {
-            let get_status = || self.synchronizer.read_ledger(|state| state.get_status(&entry));
+            // The event that has decided it may follow the head of this step.
+            let may_be_pending = |state: &State| {
+                let event_count = self.cores[usize::from(entry.core)].event_count;
+                state.get_status(&entry) == Status::Pending
+                    || state.get_core_summary(entry.core).event_count > event_count
+            };
             match kind {
                 EventKind::Certified => {
                     _ = certified.insert(get_position(&entry), (entry.core, index))
                 }
-                EventKind::Undecided if get_status() == Some(Status::Pending) => {
+                EventKind::Undecided
+                    if self.synchronizer.read_ledger(may_be_pending) == Some(true) =>
+                {
                     pending.insert(entry, index);
                 }
                 EventKind::Undecided | EventKind::Dropped => {}
@@ -252,6 +300,7 @@ impl Walker {
         let cores = self.cores.iter().zip(unchecked).map(|(core, unchecked)| CoreCursor {
             event_count: core.event_count,
             unchecked: unchecked.into_iter().collect(),
+            last_event: core.last_event,
         });
         let cursor = Cursor { cores: cores.collect(), compared_end };
         let save = move || {

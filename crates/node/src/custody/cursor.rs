@@ -6,6 +6,7 @@
 use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
+use coreguard_ledger::Event;
 use coreguard_protocol::{
     Slot,
     codec::{self, Decode, Encode},
@@ -32,6 +33,8 @@ pub struct Cursor {
 pub struct CoreCursor {
     pub event_count: u64,
     pub unchecked: Vec<Range<u64>>,
+    /// An event and its index. Another event at that index shows that the ledger has changed its branch.
+    pub last_event: Option<(u64, Event)>,
 }
 
 fn detect_loss(store: &Store, checkpoint: &[u8]) -> Result<bool, Error> {

@@ -12,11 +12,13 @@ use std::{
 };
 
 use coreguard_client::Source;
+use coreguard_ledger::Event;
 use coreguard_protocol::{
     Slot, VerifiedGuarantee, codec,
     messages::{GuaranteeKey, GuaranteeLookup, ListResponse, kind},
 };
 use coreguard_simulation::{Cluster, ClusterConfig, FaultyPeer, HostIndex, RepeatedKey, Route};
+use coreguard_store::FileSystem;
 use futures::future::join_all;
 
 use crate::{faulty_third::push_shard, support::*, sync::look_up};
@@ -202,27 +204,57 @@ fn report_that_only_liars_list_leaves_other_report_hashes_unknown() {
     });
 }
 
-/// Their cursors are past the package, and their checkpoints show no loss.
+/// The value of `state/custody-cursor`, without the checkpoint.
+type SavedCursor = (Vec<(u64, Vec<Range<u64>>, Option<(u64, Event)>)>, Slot);
+
+/// Removes the records of `hosts`, but keeps their cursors with checkpoints that show no loss.
+async fn lose_records(cluster: &mut Cluster, hosts: Range<HostIndex>, edit: fn(&mut SavedCursor)) {
+    cluster.kill(hosts.clone());
+    cluster.wait_slots(1).await;
+    for host in hosts {
+        let saved = cluster.open_store(host).files().read_state("custody-cursor").unwrap().unwrap();
+        let (mut cursor, _): (SavedCursor, Vec<u8>) = codec::decode(&saved).unwrap();
+        edit(&mut cursor);
+        let disk = cluster.get_host(host).disk.snapshot();
+        for (path, _) in disk.list_files() {
+            if path.starts_with("/data/sections") || path.starts_with("/data/index") {
+                disk.remove(&path).unwrap();
+            }
+        }
+        cluster.replace_disk(host, disk);
+        let store = cluster.open_store(host);
+        let value = codec::encode(&(cursor, store.encode_checkpoint().unwrap()));
+        store.files().write_state("custody-cursor", &value).unwrap();
+    }
+}
+
 #[test]
 fn sweep_restores_what_a_third_of_the_validators_lost_unnoticed() {
     run(async |cluster| {
-        let packages = [certify_small(cluster, 0).await];
+        let packages = certify_series(cluster, 3).await;
         cluster.wait_slots(30).await;
-        cluster.kill(0..3);
-        cluster.wait_slots(1).await;
-        for host in 0..3 {
-            let saved =
-                cluster.open_store(host).files().read_state("custody-cursor").unwrap().unwrap();
-            let (cursor, _): ((Vec<(u64, Vec<Range<u64>>)>, Slot), Vec<u8>) =
-                codec::decode(&saved).unwrap();
-            cluster.wipe_disk(host);
-            let store = cluster.open_store(host);
-            let value = codec::encode(&(cursor, store.encode_checkpoint().unwrap()));
-            store.files().write_state("custody-cursor", &value).unwrap();
-        }
+        lose_records(cluster, 0..3, |_| {}).await;
         cluster.restart(0..3).await;
         for host in 0..3 {
             wait_for_shards(cluster, host, &packages, 8).await;
+        }
+    });
+}
+
+#[test]
+fn validators_whose_cursors_are_of_another_branch_are_complete_only_with_every_shard() {
+    run(async |cluster| {
+        let packages = certify_series(cluster, 3).await;
+        cluster.wait_slots(30).await;
+        lose_records(cluster, 0..3, |cursor| cursor.0[0].2.as_mut().unwrap().1.time_ms += 1).await;
+        cluster.restart(0..3).await;
+        for host in 0..3 {
+            let slot = packages[0].signed.anchor_slot;
+            let is_complete = |cluster: &Cluster| {
+                cluster.get_host(host).get_status().unwrap().custody.is_complete_before(slot + 1)
+            };
+            assert!(cluster.wait_until(8, is_complete).await);
+            assert!(cluster.has_shards(host, &packages[..1]), "host {host} lacks its shard");
         }
     });
 }

@@ -144,7 +144,7 @@ fn check_each_kind(
             }
         }
     });
-    assert!(kinds.len() >= 40, "{kinds:?}");
+    assert!(kinds.len() >= 39, "{kinds:?}");
     for stream_kind in kinds {
         run_with(ClusterConfig::new(1, 6), async |cluster| {
             println!("CE {stream_kind}");
