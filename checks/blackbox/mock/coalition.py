@@ -216,7 +216,8 @@ class Coalition:
             [(mock.index, mock), (mock.index, mock)],
             [(mock.index, mock)],
         ]
-        if outsiders:
+        # Without the record of `slot`, they may be its guarantors.
+        if outsiders and group:
             choices.append([(item.index, item) for item in [*members[:1], *outsiders]])
         return self.forge_guarantee(claims, slot, self.rng.choice(choices), INVALID)
 

@@ -10,7 +10,7 @@ LISTING_PAGE_LEN = 4096
 SURVEY_PAGE_LEN = 256
 # Far more than the retention window.
 FAR_SLOTS = 10_000_000
-READ_TAG = b"\5"
+READ_TAG = b"\6"
 # In a CE 226 read, the query follows the tag, the head's position and the wait.
 QUERY_OFFSET = 15
 # In a header, `closed_end` and then `retained_start`.
