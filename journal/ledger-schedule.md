@@ -42,10 +42,11 @@ Lost keys used to be replaced by the running authority. It now takes a command, 
 
 ## What failed
 
-Both were found by the system tests, after the simulation had passed.
+The first two were found by the system tests, after the simulation had passed.
 
 - **Six replaced validators on empty disks started a ledger of their own** from `network.json`, closed every slot, and gave a new client an empty listing and a 404. An empty store now starts no ledger after the schedule's end, until the authority offers a record for the present.
 - **A contradicted record was noticed only if the schedule reached the head's end.** One hash cannot be compared with a shorter chain. A validator now fetches the records again whenever a head stays unmatched and its schedule has stopped growing.
+- **A validator without a head replaced its records for an unverified claim**, which a reader of the code found. A retired authority key was valid again for that search. It now needs a contradicting head of the present validators.
 
 ## Where no fix exists
 

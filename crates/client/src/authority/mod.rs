@@ -309,10 +309,12 @@ impl Authority {
             return Ok(());
         }
         // Wrong addresses can halt the ledger, and only the offer of their correction then resumes it.
+        // Empty disks start a ledger only for a record that reaches the present.
         let (pending, end_epoch) = (self.file.schedule.get_last_record(), schedule.end_epoch());
         let mut pairs = pending.roster.validators.iter().zip(&target.validators);
         if pending.first_epoch == end_epoch
-            && pairs.any(|(old, new)| old.ed25519 == new.ed25519 && old.address != new.address)
+            && (pending.epochs().end <= self.client.get_current_epoch_index()
+                || pairs.any(|(old, new)| old.ed25519 == new.ed25519 && old.address != new.address))
         {
             return self.file.save_records(Schedule::clone(schedule)).await;
         }

@@ -155,32 +155,53 @@ impl ScheduleFollower {
         Some(claimed)
     }
 
+    /// Returns a head of one of `peers` whose records are not those in use. The present validators must
+    /// have signed it, or a retired authority key could replace the records from before the first block.
+    async fn fetch_unmatched_head(&self, peers: &[PeerDetails]) -> Option<Header> {
+        let chain = &self.peers.chain;
+        let present =
+            chain.get_latest_epoch(chain.parameters().get_epoch_index(chain.get_current_slot()));
+        let heads = join_all(peers.iter().map(|peer| self.fetcher.fetch_verified_head(peer))).await;
+        let mut headers = heads
+            .into_iter()
+            .flatten()
+            .filter(|head| head.has_known_signers)
+            .map(|head| head.header);
+        headers.find(|header| {
+            header.voter_epoch.saturating_add(1) >= present.index()
+                && !header.has_records_of(&chain.schedule)
+        })
+    }
+
     /// Stores the final records if they differ from those in use, and returns whether it has.
     async fn replace_records(&self) -> bool {
         let (chain, log) = (&self.peers.chain, self.log.clone());
-        let (old, head) = (chain.schedule.clone(), chain.get_ledger_head());
-        // In an outage, one liar could otherwise replace the records from before the first block.
-        if head.is_none() && !self.peers.is_connected_to_two_thirds() {
-            return false;
-        }
+        let connected = Vec::from_iter(self.peers.sample(&mut chain.create_rng("records")).take(3));
+        let (old, head) = (
+            chain.schedule.clone(),
+            match chain.get_ledger_head() {
+                None => self.fetch_unmatched_head(&connected).await,
+                head => head,
+            },
+        );
+        let Some(head) = head else { return false };
         let mut fetcher = self.get_fetcher();
         fetcher.schedule = run_blocking(Pool::Long, {
             let old = old.clone();
             move || {
                 // The records that the head confirms are kept, and name the validators to ask.
-                let confirmed = head.filter(|head| head.has_records_of(&old));
-                Arc::new(old.copy_until(confirmed.map_or(0, |head| head.schedule_end_epoch)))
+                let is_matched = head.has_records_of(&old);
+                Arc::new(old.copy_until(if is_matched { head.schedule_end_epoch } else { 0 }))
             }
         })
         .await;
-        let connected = Vec::from_iter(self.peers.sample(&mut chain.create_rng("records")).take(3));
         let peers = [&self.bootstrap_peers[..], &connected].concat();
         while self.recovery.search_records(&fetcher, &peers, 0..EpochIndex::MAX).await == Some(true)
         {
         }
         let new = fetcher.schedule;
         let Some(first_epoch) = old.find_difference(&new) else { return false };
-        if head.is_some_and(|head| !head.has_records_of(&new)) {
+        if !head.has_records_of(&new) {
             return false;
         }
         let result = run_durable_write(move || log.replace_records(&new)).await;

@@ -28,10 +28,6 @@ impl Host for Ledger {
         let epoch = chain.get_latest_epoch(chain.parameters().get_epoch_index(slot));
         let record = chain.schedule.find_record(epoch.index())?;
         let first_stored_anchor = self.handles.custody.catalog.get_first_stored_anchor();
-        // Retired keys on empty disks cannot tell that the schedule and the ledger have gone on.
-        if first_stored_anchor.is_none() && chain.get_epoch_at(slot).is_none() {
-            return None;
-        }
         // Replaced validators on empty disks know only their own record, and their ledger would deny
         // every package of their successors. The authority's offer shows that there are none.
         if first_stored_anchor.is_none() && !chain.is_covered_or_offered(slot) {

@@ -334,6 +334,39 @@ fn validator_replaces_a_record_that_ends_before_the_final_ones() {
     });
 }
 
+/// Three liars keep the ledger from starting, and serve a forged history with a head of its validators.
+#[test]
+fn liars_replace_no_record_of_a_validator_that_has_no_head() {
+    run_with(build_config(6), async |cluster| {
+        let new_key = development::get_seed(500).derive_signing_key().public();
+        append_signed(&cluster.schedule, 100, |record| record.next_authority = Some(new_key));
+        restart_without_ledgers(cluster).await;
+        let forged = forge_schedule(cluster);
+        cluster.kill([4, 5]);
+        for host in 1..4 {
+            serve_records(cluster, host, forged.clone(), Some(forge_head(&forged)));
+        }
+        assert_eq!(restart_exited(cluster, 20).await, [0; 0]);
+        assert_eq!(get_schedule(cluster, 0).get_records(2, 1), cluster.schedule.get_records(2, 1));
+    });
+}
+
+#[test]
+fn validator_without_a_head_replaces_a_record_that_the_ledger_contradicts() {
+    run_with(build_config(6), async |cluster| {
+        cluster.append_record(100, |_| {});
+        cluster.publish_schedule().await;
+        cluster.wipe_disk(0);
+        cluster.isolate(&[0]);
+        cluster.wait_slots(40).await;
+        cluster.restart([0]).await;
+        append_signed(get_schedule(cluster, 0), 200, |_| {});
+        cluster.isolate(&[]);
+        assert_eq!(restart_exited(cluster, 10).await, [0]);
+        assert!(has_true_records(cluster, 0));
+    });
+}
+
 /// Each side may have signed by its record, so the operator chooses, as the changelog says.
 #[test]
 fn split_from_before_the_first_block_becomes_final_only_once_a_quorum_agrees() {
