@@ -25,6 +25,7 @@ use crate::{Client, Error, client::REQUEST_TIMEOUT};
 const SAMPLE_SIZE: usize = 8;
 /// The least time between two offers to a validator that has not made the records final.
 const OFFER_INTERVAL: Duration = Duration::from_millis(500);
+const HEAD_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The outcome of [`Client::exchange_records`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -224,8 +225,20 @@ impl Client {
         Header::get_halt_timeout(epoch.roster().get_block_interval())
     }
 
-    /// Returns whether a sample of `answers` shows no recent head, as before the first block.
+    /// Returns whether `answers` show no recent head for a whole halt timeout. A ledger that is only
+    /// starting must not defer a replacement by a record.
     pub(super) async fn is_ledger_halted(&self, answers: &[Answer]) -> bool {
+        let deadline = Instant::now() + self.get_halt_timeout();
+        while self.lacks_recent_head(answers).await {
+            if Instant::now() >= deadline {
+                return true;
+            }
+            sleep(HEAD_POLL_INTERVAL).await;
+        }
+        false
+    }
+
+    async fn lacks_recent_head(&self, answers: &[Answer]) -> bool {
         let mut scheduled = Vec::from_iter(answers.iter().filter(|answer| answer.is_scheduled));
         self.shuffle(&mut scheduled);
         let min_time = self.clock.now().saturating_sub(self.get_halt_timeout());
