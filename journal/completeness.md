@@ -59,4 +59,6 @@ A successor may store two quotas of one group. It fills one before it can know w
 | `successor_that_is_upgraded_just_after_its_takeover_assures_its_shards` | Merged into `successor_of_a_release_without_seals_…`. Its case that refused an assurance of a certified package is gone. |
 | `backfill_copies_and_confirms_a_page_once`, `validators_that_start_together_count_holders_at_different_times`, `validators_that_restart_together_ask_only_a_sample_…` | They counted seals. The first two now require that nobody polls holders, and the third counts listings, polls and lookups. |
 | `section_that_was_lost_with_a_part_of_the_index_…`, `faulty_third_of_42_validators_…`, two tests of `restores` | They stall CE 205 or 226, or remove `state/custody-cursor`, in place of the seals' streams and files. |
+| `overload::floods::memory` | It expects 39 open stream kinds in place of 40, and floods CE 226 too. |
+| `test_complete_without_late_certificate.py`, `test_liar_counts_twice_against_certification.py` | The first keeps the holders' disks, since the ledger drops the package otherwise. The second's liar falsifies CE 208 and 232 in place of CE 214 and 239. |
 | The random simulation's `unsynced_slot_count` and release checks | They no longer excuse a group over its quota. |

@@ -1,6 +1,7 @@
 //! Floods each stream kind that is open to any key with its longest requests and with valid ones, and
 //! measures the heap. The limits are those of `docs/protocol.md`.
 
+use coreguard_ledger::{Position, Read, ReadQuery, Request};
 use coreguard_protocol::{
     Reason, VerifiedGuarantee,
     codec::Encode,
@@ -80,6 +81,10 @@ impl Target {
             kind::CONFIRM_HANDOVER => (0_u16, vec![position]).encode(),
             kind::FINISH_HANDOVER => ([0_u8; 32], 0_u32).encode(),
             kind::EXCHANGE_ADDRESSES => (None::<()>, Some([0_u8; 32])).encode(),
+            kind::LEDGER => {
+                let (min_position, query) = (Position::default(), ReadQuery::Keys);
+                Request::Read(Read { min_position, wait_ms: 0, query }).encode()
+            }
             kind::GET_CORE_QUEUE => core.encode(),
             kind::GET_BUDGET_USE => (core, [0_u8; 32]).encode(),
             kind::GET_GUARANTOR_LOAD => vec![0; 32],
