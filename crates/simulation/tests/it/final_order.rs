@@ -192,6 +192,9 @@ fn followers_do_not_displace_the_connection_of_a_builder() {
         let (package, builder) = (prepare_small(cluster, 0), cluster.create_client());
         let lead = cluster.get_guarantors(0)[0];
         submit_to(&builder, lead, &package.signed).await.unwrap();
+        // A connection that the builder still uses would be kept anyway.
+        cluster.wait_slots(3).await;
+        let dial_count = builder.endpoint().get_stats().dial_count;
         let (peer, mut readers) = (coreguard_simulation::get_peer(lead), Vec::new());
         for _ in 0..=coreguard_network::OutsiderLimits::default().max_connections {
             let reader = cluster.create_client();
@@ -200,6 +203,7 @@ fn followers_do_not_displace_the_connection_of_a_builder() {
         }
         assert!(!readers[0].endpoint().get_peer_state(&peer.id).is_connected);
         assert!(builder.endpoint().get_peer_state(&peer.id).is_connected);
+        assert_eq!(builder.endpoint().get_stats().dial_count, dial_count);
     });
 }
 
@@ -226,18 +230,19 @@ fn follower_dials_one_validator_per_long_poll_in_a_halt() {
 }
 
 #[test]
-fn follower_with_a_slow_clock_returns_the_packages_of_later_epochs() {
+fn follower_with_a_slow_clock_leaves_a_stale_bootstrap_peer() {
     run_with(ClusterConfig { epoch_count: 2, ..ClusterConfig::new(1, 6) }, async |cluster| {
         (0..50).for_each(|_| cluster.append_record(3, |_| {}));
         cluster.publish_schedule().await;
         let mut expected = vec![certify_small(cluster, 0).await.hash()];
         cluster.set_clocks_ahead(1_200);
-        for _ in 0..3 {
-            cluster.wait_slots(40).await;
-            expected.push(certify_small(cluster, 0).await.hash());
-        }
-        cluster.set_clocks_ahead(0);
         cluster.wait_slots(40).await;
+        // By a slow clock, the last head of this host seems recent.
+        cluster.isolate(&[5]);
+        expected.push(certify_small(cluster, 0).await.hash());
+        cluster.set_clocks_ahead(0);
+        cluster.wait_slots(10).await;
+        cluster.hosts[0].settings.bootstrap_peers = vec![coreguard_simulation::get_peer(5)];
         let mut follower =
             cluster.create_client().follow_ledger(create_cursor(cluster, 0)).unwrap();
         let found = read_packages(&mut follower, expected.len()).await;
