@@ -131,9 +131,10 @@ fn build_seeds() -> Vec<Vec<u8>> {
         (&[kind::GET_CORE_QUEUE], &[&core.encode()]),
         (&[kind::GET_GUARANTOR_LOAD], &[&[0; 32]]),
         (&[kind::GET_NETWORK_TIME, kind::CHECK_MAY_STOP, kind::GET_CUSTODY_STATUS], &[]),
-        (&[kind::GET_SCHEDULE, kind::GET_PROPOSAL], &[&0_u32.encode()]),
+        (&[kind::GET_SCHEDULE], &[&0_u32.encode()]),
         (&[kind::GET_SCHEDULE_RANGE], &[&(0_u32, 0_u32, u32::MAX).encode()]),
-        (&[kind::OFFER_PROPOSAL], &[&(0_u64, schedule.get_last_record(), [0_u8; 64]).encode()]),
+        // A read of the head, at position zero and without a wait.
+        (&[kind::LEDGER], &[&(5_u8, 0_u32, 0_u64, 0_u16, 0_u8).encode()]),
         (&[kind::OFFER_SCHEDULE], &[&schedule.get_records(0, 1).encode()]),
     ];
     (requests.iter())
