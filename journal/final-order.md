@@ -35,6 +35,10 @@ A builder's connection key is unrelated to its builder key, so a validator canno
 
 The first follower asked six random validators after each missed long poll, and doubled its requests every 500 ms. The first run of `followers.toml` had a host with a load average of 160 on 32 cores, on which each validator got 43 ms of CPU time per second. The ledger made 4 blocks in 150 s, no package got a receipt, and each validator sent 3,352 datagrams per slot. The host alone may explain the start of that, but 5,000 followers that each dial all 24 validators exceed every connection limit, so their handshakes never end. A follower now moves to one other validator per missed poll, its first wait outlasts a failed round, and the delays of hedges and retries double.
 
+That version has not run with 5,000 followers, so their cost to the receipts' p99 is unknown.
+
+With a slow local clock, every head seems recent. The first follower then returned to a stale bootstrap peer after each missed poll, which the move to a random validator also ends. Random seed 910124 showed such a silent stall before that change, but its cause was not confirmed on that commit.
+
 ## The example rollup
 
 The first child of a parent in the final order wins. An importer can precede its exporter there, so the follower audits each block as it arrives and keeps those of later heights in its checkpoint. Its old version kept them only in memory and held its cursor back, which a losing fork would have done for ever. The sequencer now waits for finality and builds on the winner.

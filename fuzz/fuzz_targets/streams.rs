@@ -134,7 +134,7 @@ fn build_seeds() -> Vec<Vec<u8>> {
         (&[kind::GET_SCHEDULE], &[&0_u32.encode()]),
         (&[kind::GET_SCHEDULE_RANGE], &[&(0_u32, 0_u32, u32::MAX).encode()]),
         // A read of the head, at position zero and without a wait.
-        (&[kind::LEDGER], &[&(5_u8, 0_u32, 0_u64, 0_u16, 0_u8).encode()]),
+        (&[kind::LEDGER], &[&(6_u8, 0_u32, 0_u64, 0_u16, 0_u8).encode()]),
         (&[kind::OFFER_SCHEDULE], &[&schedule.get_records(0, 1).encode()]),
     ];
     (requests.iter())
