@@ -34,10 +34,23 @@ A successor may store two quotas of one group. It fills one before it can know w
 
 ## Limits
 
-- Beyond 65,536 candidates, which takes groups far over their quota, further ones limit `complete_anchor_end` only until a restart, and keep no predecessor from being released.
+- Beyond 65,536 candidates, which takes groups far over their quota, further ones limit `complete_anchor_end` and delay the release of a predecessor. A restart forgets that until the sweep finds them again.
 - A poll sends 36 bytes per report to up to two thirds of the validators. For reports that were missed during a halt, that is about 18 KB each at 1,023 validators, by calculation.
 - A report whose slot has settled with a third or fewer holders is dropped, although its signers' caches could still supply the shards. It used to get a receipt.
 - No run at full count has measured this design.
+
+## Open
+
+- `scenarios/repair.toml` has not run with this design, so its row stays among the known issues.
+- A head that no quorum has confirmed yet can advance the saved `compared_end`, and remove unclaimed reports by its events. Retired keys could sign such a head.
+- Another branch of the ledger makes the walk start again, but does not lower `compared_end`.
+- A report of an earlier release that fewer than two thirds hold is repaired, but stays pending. No test upgrades a disk of 0.3.0 on which a real `Expired` rests: the tests write its state files.
+- The system tests of `repair` and `storage` ran once, on a host with a load average above 200, and 22 of 31 passed. `test_live_backup_excludes_packages`, `test_old_disk_hidden_by_newer_index` and `test_damaged_run_blocks_read_only_start` failed in their setup, by a timeout or `Overloaded`. In `test_read_errors_deny_package`, `follow` did not return the package within 10 s after the read errors, although `list` did. Its cause is unknown, and it may be a wrong answer.
+- `test_sweep_ends_without_restoring`, `test_complete_without_late_certificate`, `test_liar_counts_twice_against_certification`, `test_upgrade_leaves_no_synced_quorum` and `test_restart_after_upgrade_blocks_successors` were adapted after that run.
+
+## Mutations
+
+Each of eight mechanisms was disabled in turn, and its test failed: the mark on admitted reports, the reading of withdrawn and quarantined ones, the claim at two thirds, the limit that candidates set on completeness, the listings of open slots, the candidates from events, the sweep, and the check of the branch.
 
 ## Changed tests
 
@@ -62,3 +75,4 @@ A successor may store two quotas of one group. It fills one before it can know w
 | `overload::floods::memory` | It expects 39 open stream kinds in place of 40, and floods CE 226 too. |
 | `test_complete_without_late_certificate.py`, `test_liar_counts_twice_against_certification.py` | The first keeps the holders' disks, since the ledger drops the package otherwise. The second's liar falsifies CE 208 and 232 in place of CE 214 and 239. |
 | The random simulation's `unsynced_slot_count` and release checks | They no longer excuse a group over its quota. |
+| The random simulation's quota check | Every successor may store two quotas, also one whose term began before the episode (seed 920006). |

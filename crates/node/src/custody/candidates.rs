@@ -72,7 +72,8 @@ impl Candidates {
         self.0.lock().key_counts.contains_key(&key)
     }
 
-    /// Returns whether `position` is a candidate that the quota has not refused.
+    /// Returns whether `position` is a candidate that the quota has not refused, or may be one that did
+    /// not fit.
     pub(super) fn is_within_quota(&self, position: ListPosition) -> bool {
         let table = self.0.lock();
         let is_match = |(entry, each): (&Entry, &Candidate)| {
@@ -80,6 +81,7 @@ impl Candidates {
         };
         table.key_counts.contains_key(&GuaranteeKey::Report(position.report_hash))
             && table.entries.iter().any(is_match)
+            || table.overflow_start.is_some_and(|start| start <= position.anchor_slot)
     }
 
     /// Returns the first anchor slot with a candidate that may still have to be stored.

@@ -122,8 +122,9 @@ pub async fn exceed_quota(
         peer.distribute(Route::Listing, &forgeries).await;
     }
     cluster.wait_for_slot(parameters.get_settled_slot(slot) + ADMISSION_SLOTS).await;
-    let mut successors = list_current_hosts(cluster);
-    successors.retain(|host| !first_hosts.contains(host));
+    let mut hosts = list_current_hosts(cluster);
+    hosts.retain(|host| !first_hosts.contains(host));
+    hosts.extend(honest_hosts);
     let select_stored = |host| {
         cluster.select_stored(host, forgeries.iter().map(|forgery| forgery.guarantee.report_hash()))
     };
@@ -134,10 +135,9 @@ pub async fn exceed_quota(
         }
     };
     // A successor may fill one quota before it takes over that of its predecessor.
-    for (hosts, quota_count) in [(successors, 2), (honest_hosts, 1)] {
-        hosts
-            .into_iter()
-            .for_each(|host| check_count(host, select_stored(host).len(), quota_count));
+    for host in hosts {
+        let is_successor = host >= parameters.validator_count;
+        check_count(host, select_stored(host).len(), 1 + usize::from(is_successor));
     }
     drop(peers);
     cluster.restart(pair).await;
