@@ -48,6 +48,14 @@ The first child of a parent in the final order wins. An importer can precede its
 - A scan of anchor slots starts at the first event of those slots' time. For slots before the first block, that is the first event of the core, so a verdict on such a package reads the core's backlog up to its slot.
 - The proof file has every voter's key, 213 KB at 1,023 validators, because `network.json` has none. The part for a contract is separate.
 
+## Open
+
+- `followers.toml` has run only once, and failed, before the change above. It needs alternating runs with `followers = 0` on an idle host. Its followers share the builders' process, which may itself delay receipts.
+- No run has given a value of `final_p99_ms`, and no client has read the ledger of 1,023 validators. The lengths of a proof in `docs/ledger.md` are calculated. By them, the part for a contract exceeds 1,500 bytes once the event's path has 16 hashes, which a recent event of a core with a long history can have.
+- No test covers the limit on the time of clients' reads, the cache of replies, or a follower of more than 48 cores.
+- `checks/ledger.py` and `test_false_report_stops_rollup_follower.py` have not run with the new example. Its sequencer now waits for finality, which takes longer than a slot of 500 ms.
+- Anyone who replays a signed package during its window gets a reserved connection, and 512 such peers displace the builders' reservations until their next packages.
+
 ## Changed tests
 
 - `follower_skips_false_reports_of_the_next_height_and_of_a_far_one` read the follower's old cursor type to start the sequencer after both false reports. It now starts it 40 slots after their receipts. The follower takes the final order, in which they precede the first block anyway.
