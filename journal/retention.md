@@ -61,3 +61,12 @@ If both the package and its expired parent have two certified reports, no data i
 | `guarantees_without_shards_neither_starve_…` | Expects no unrecoverable shard instead of six | Dropped reports are not copied. |
 | `predecessor_that_reveals_one_slot_per_reading_…`, `upgraded_successor_becomes_ready_only_once_…` | Drop the check that the successor is incomplete at first, and wait up to two slots for it to sign | Neither waits for the predecessor any more. |
 | Other tests that stalled or falsified seals, or asked CE 243 | Stall the ledger, listings and shard checks, deny shards, or ask the client | |
+
+## Open
+
+- **A long rollback can give a wrong answer.** If a network returns to 0.3.0 for a whole retention period and keeps `ledger/`, the old head resumes with its old `complete_start`. By the code, a package that had a receipt and was deleted meanwhile is then `Expired`. The operator guide says to delete `ledger/`, but nothing enforces it. A validator should not seal or deny a slot below its store's `expired-end` that is at or after `get_complete_start()`.
+- **Roots that expired before the upgrade** are not copied to a refilled or new validator. Audits of their importers become incomplete once more than a third have lost them.
+- **A successor counts as down** for listings of its predecessor's open slots. A client could ask both keys instead.
+- **Speed.** The index of expired events reads 262,144 events in four slots, so a refill at the second target needs a calculated 41 hours. An empty disk has the present as its retention time, so a first block that needs its vote takes several rounds.
+- **Checks that never ran.** The tests of `complete_start`, `history_start`, the confirmed head and the first block's margin were not run without their fixes. No test has a forged or forked head that would delete, or reaches `is_over_quota`. Nothing here ran at full count, and nobody else has read the changed tests.
+- `imports/test_resume_after_parent_expired.py` failed once in two runs on a loaded host. `list` had three synced validators of six just after two paused ones had resumed. The cause is not known.
