@@ -86,3 +86,11 @@ A final record can still differ between validators after a fork, which needs mor
 | System: `test_lost_schedule_needs_operator` (expected failure) | Deleted with the profile `years-unassisted`, as a limit. In `years`, the synthetic history is from before the first block. |
 | System: `test_clocksource_jump_closes_slots` | It read `state/closed-slots` to repeat the jump until a slot had closed early. It now always makes one jump and the later checks. |
 | System: the four tests that deleted `state/running-time` | They delete the ledger, which now holds the running time. |
+
+## Open
+
+- **The start-up cost of a client.** It verifies the voters' BLS keys before it uses a record after `network.json`, and the ledger's reader verifies them again in a cache of its own. At the 0.4 ms per key that `rounds/timing.rs` assumes, that is 0.4 s each at 1,023 validators. Before the first block, it asks 342 validators instead. Neither was measured.
+- **The check of a halt can be padded.** `confirm_halt` counts voters up to the last authority block's height, which 16 empty blocks raise. A retired key thus passes it while the true ledger is at most 16 blocks past the validator's head.
+- **Recovery needs a first block.** Keys that are lost before it, as in the middle of an upgrade, cannot be replaced.
+- **A fork is reported only within the last 32 heights.**
+- **Never run:** the black-box profile `years` after its change, and `network recover` with more than 18 processes. `liars_replace_no_record_of_a_validator_that_has_no_head` and the simulation's two tests of the failures above were not run without their fixes. No test has a pending record that ends before the first block, or a ledger that starts while the authority waits to replace a validator.
