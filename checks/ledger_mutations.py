@@ -189,7 +189,7 @@ MUTATIONS = [Mutation(*row) for row in [
     ("use a snapshot's roster before its hash", "state/snapshot.rs",
      "|| self.schedule.get_hash() != self.header.schedule_hash", "", "blocks::"),
     ("count a whole jump of the clocks", "state/retention.rs",
-     "step_ms.min(max_step.as_millis() as u64)", "step_ms", "blocks::"),
+     "interval * MAX_STEP_INTERVALS]", "Duration::from_secs(1 << 40)]", "blocks::"),
     ("count slewed time", "rounds/proposer.rs", "as f64 * rate", "as f64", "slewed_clocks"),
     ("list a backlog first", "listing.rs",
      "list.extend(MAX_RECENT_COUNT, interleave(&recent));", "", "flood_and_backlog"),

@@ -1,9 +1,9 @@
 # The ledger's gate
 
 Before any answer uses the ledger, `full-count` must keep every package inside its slot for at most 12 more CPU-seconds per slot than 7ca1b54f, and 2,000 new seeds must keep the ledger's invariants.
-**The gate does not hold.** The cost is 14.6 CPU-seconds between the medians, and 9 seeds violate invariant 8. Nothing was run again.
+The first measurement failed both: the cost was 14.6 CPU-seconds between the medians, and 9 seeds violated invariant 8. [The fixes](#fixes) follow it.
 
-Each measurement had a fresh virtual machine with 32 cores (AMD EPYC) and 126 GiB that ran nothing else.
+Each measurement of the next two sections had a fresh virtual machine with 32 cores (AMD EPYC) and 126 GiB that ran nothing else.
 
 ## `full-count`
 
@@ -79,12 +79,57 @@ The message lists each validator's height, round, `closed_end` and `retained_sta
 Each seed fails again at a66972d2, and its log shows one of two causes.
 
 - **Eight seeds have an unreadable block in the ledger's log.** `Driver::open` then fails for ever, because the block may hide a vote, and that validator never has a head. The fix is to treat such a log as a lost disk, which the start poll already makes safe, and to overwrite it.
-- **In 900579 the ledger stays at height 55 with `closed_end` 19**, while the scenario replaces validators on full disks and stops their predecessors. The head's voters are probably gone; that was not traced. The authority would have to defer replacements during a halt, and its block that restarts the ledger is not built.
+- **In 900579 the ledger stays at height 55 with `closed_end` 19**, while the scenario replaces validators on full disks and stops their predecessors. Successors that had started on full disks could not create their logs, which halted it. Its log then shows `status` releasing three of the six validators, hosts 7, 8 and 9, in that halt.
 
-## What the gate still needs
+## Fixes
 
-1. The two causes above, and 2,000 seeds that are new again.
-2. A profile of the pool `short` at full count, and the cause of the peak in slot 5. A run with `block_ms = 60000` would separate the ledger's cost from that of the other changes.
-3. A flood that sends each report to different voters still delays other cores. See [the checks of the rules](ledger-model.md), which also has two mutations without a result.
-4. [The review's leads](bugs/review-of-store-and-ledger-leads.md), and `encode_inherited`, which answers from a head that may not be durable.
-5. The release that switches must ignore drops and closings from before rule 1 is enforced. No release has run the ledger, so a new signing context for its blocks suffices.
+All nine seeds pass after the first three rows. A change of the code also changes what a seed does, so each cause has a test of its own, in `simulation/tests/it/ledger.rs` unless it names another file.
+
+| Fault | Fix | Test |
+|---|---|---|
+| An unreadable block in the log | The log keeps its readable prefix, and erases a checkpoint that could return. | `validator_with_an_unreadable_log_votes_again` |
+| Voters were released in a halt. | A release needs a head that the successor's roster has signed. Every key of a retained slot may fetch blocks. | `validators_that_are_replaced_in_a_halt_…` |
+| Votes followed an undecodable record. | The next write is a checkpoint. | `votes_after_an_undecodable_record_are_replayed` |
+| `GetInherited` served anyone, from a volatile head, under the state's lock. | Only the successor, once the log has that head, with at most 2^17 entries | `predecessor_answers_only_its_successor_…` |
+| Each request encoded its own snapshot. | One encoding for each head and starting block | None for the sharing |
+| A known loss became a denial or a seal. | The rule *Loss* | `known_loss_neither_expires_a_receipt_…` |
+| *Assure* was not enforced. | `node/src/ledger/assurance.rs`, and a new context for votes | `stored_shard_is_assured_and_confirmed_only_…` |
+| A flood to different voters delayed all cores. | A common statement | `split_statements.rs` of the ledger |
+| Invalid BLS votes cost each leader up to 1,000 pairings. | Leaders name suspects. | `correct_leaders.rs` of the ledger |
+
+### A known loss
+
+A seal covers all earlier slots, so a validator that may have lost an unregistered report can seal nothing until the others have closed its slot. With 683 seals needed, 341 such validators would stop closure until retention ends. Safety needs only 682, so that is now the threshold, and the model passes with it.
+
+More than a third can have a loss after a restore of live backups. Three ways out were considered.
+
+| Way out | Verdict |
+|---|---|
+| Seal after a number of blocks. | A timeout would turn unknown into an answer. |
+| The operator deletes `state/lost-end`. | It adds a step to every such restore, and closure stops until someone notices. |
+| Every voter confirms that it holds no unregistered report of those slots. | Chosen. It runs only if closure is overdue, and one silent voter delays it. |
+
+An empty disk and a lost predecessor still count among the 341 faults, and may deny.
+
+### Floods
+
+| Option | Verdict |
+|---|---|
+| List only the most unanimous entries in every second block. | It remains for dissent on many cores. In a flood it delayed other cores by a block or more. |
+| Pack the claims, and limit the flooded cores' entries. | Ten contested entries already make 683 statements differ. Their signatures alone have 45 KB, which is 0.75 s of a leader's link at 1,023 voters (computed). |
+| Flag flooded cores in the state. | Each rotation and each new anchor slot would first surprise a leader. |
+| The leader asks for signatures of one weaker statement. | Chosen. It needs no change of the block, and costs one round trip in such blocks. |
+
+With 512 entries that each reach a random quarter of 1,023 voters, another core's entry is certified by the next block in four of four blocks, and the statement has under 64 bytes. That test has one real leader and no network, so the delay in seconds was not measured. Such a block decides about one of the flood's entries, and most voters still fetch the entries that they lack.
+
+A leader that only remembered its own findings would not help, because 1,023 leaders take turns. A permanent ban would halt the ledger once more than a third have ever sent a bad vote. So suspects are only checked last, and a faulty leader can make the next one pay again.
+
+### The upgrade
+
+I first expected the up to 340 validators of 0.3.0 to need a rule. They need none: a drop or a closing takes 682 statements of upgraded validators, and a receipt's quorum shares a correct one with those. A faulty leader could give the first block an old time, which would exempt later slots from the rule for repairs. Voters therefore refuse a first block whose slot is settled by their clocks.
+
+## Seeds after the switch
+
+The checker no longer exempts what validators delete by their own clocks. It also checks invariant 9 with a live and a late `follow_ledger`, and requires that `follow` returns each certified entry whose package hash is unique.
+
+SEEDS

@@ -140,6 +140,14 @@ impl Holdings {
         (self.known_end, self.is_scanned) = (end_slot.min(self.overflow_start), true);
     }
 
+    /// Requires a new scan and the inherited entries again. A snapshot may be of another branch, which
+    /// has not decided the entries that [`Self::prune`] has forgotten.
+    pub(crate) fn forget_scan(&mut self) {
+        // The overflow voids a scan that is in progress.
+        (self.known_end, self.overflow_start) = (0, 0);
+        self.inherited = (self.term_start == 0).then(BTreeSet::new);
+    }
+
     /// Notes `entries` whose shards may have been assured, and are damaged. It must precede the
     /// [`Self::finish_scan`] of their slots.
     pub fn add_doubtful(&mut self, entries: impl IntoIterator<Item = Entry>) {

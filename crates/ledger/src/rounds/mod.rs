@@ -265,6 +265,7 @@ impl Replica {
             let state =
                 snapshot.verify(self.network.clone(), roster, self.view.state.read().as_ref())?;
             self.replace_state(state, Basis::Precommits(snapshot.certificate.into()));
+            self.view.holdings.lock().forget_scan();
         }
         Ok(())
     }

@@ -374,3 +374,22 @@ fn voter_signs_only_a_common_statement_that_its_own_implies() {
     assert!(!is_signed(0, Claim::Held, 50) && !is_signed(0, Claim::Denied, 51));
     assert!(!is_signed(1, Claim::Denied, 50));
 }
+
+#[test]
+fn voter_seals_nothing_after_a_snapshot_until_it_has_scanned_its_store_again() {
+    let (mut script, mut source) = (Script::new(), Script::new());
+    source.node.replica.import_block(finalize_block(source.blocks[0].clone(), QUORUM)).unwrap();
+    let snapshot = source.node.replica.create_snapshot().unwrap();
+    let roster = script.fixture.origin.record.roster.clone();
+    script.node.replica.import_snapshot(snapshot, roster).unwrap();
+    let (head, mut holdings) =
+        (script.node.read_state(State::clone), script.node.view.holdings.lock());
+    // This scan has begun on the earlier head.
+    holdings.finish_scan([], u32::MAX);
+    for is_lagging in [true, false] {
+        let statement = holdings.draft_statement(&head).complete(|_| None);
+        assert!(statement.lagging_cores.iterate_values().eq([is_lagging; 2]));
+        holdings.begin_scan(&head);
+        holdings.finish_scan([], u32::MAX);
+    }
+}
