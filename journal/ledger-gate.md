@@ -93,6 +93,8 @@ All nine seeds pass after the first three rows. A change of the code also change
 | `GetInherited` served anyone, from a volatile head, under the state's lock. | Only the successor, once the log has that head, with at most 2^17 entries | `predecessor_answers_only_its_successor_…` |
 | Each request encoded its own snapshot. | One encoding for each head and starting block | None for the sharing |
 | A known loss became a denial or a seal. | The rule *Loss* | `known_loss_neither_expires_a_receipt_…` |
+| A snapshot of another branch left pruned entries unknown. | The store is scanned again. | `round_rules.rs` of the ledger |
+| A quorum of new successors could start a second ledger. | Each asks its predecessor first. | `successors_on_empty_disks_start_no_second_ledger` |
 | *Assure* was not enforced. | `node/src/ledger/assurance.rs`, and a new context for votes | `stored_shard_is_assured_and_confirmed_only_…` |
 | A flood to different voters delayed all cores. | A common statement | `split_statements.rs` of the ledger |
 | Invalid BLS votes cost each leader up to 1,000 pairings. | Leaders name suspects. | `correct_leaders.rs` of the ledger |

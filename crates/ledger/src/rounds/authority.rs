@@ -62,6 +62,7 @@ impl Replica {
             None if self.get_position() < state.header().get_position() => {
                 let certificate = update.snapshot.certificate.clone();
                 self.replace_state(state, Basis::Precommits(certificate.into()));
+                self.view.holdings.lock().forget_scan();
                 0
             }
             None => return Err(BlockError::Parent),

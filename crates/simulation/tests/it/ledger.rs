@@ -5,8 +5,9 @@
 use std::{path::Path, time::Duration};
 
 use coreguard_ledger::{Header, Height, Position, Record, Request};
+use coreguard_network::simulation::get_address;
 use coreguard_protocol::{
-    CoreBudget, CoreIndex, codec,
+    CoreBudget, CoreIndex, Validator, codec,
     messages::{ListPosition, kind},
 };
 use coreguard_simulation::{Cluster, ClusterConfig, FaultyPeer, Forgery, HostIndex, RepeatedKey};
@@ -305,6 +306,35 @@ fn validators_that_are_replaced_in_a_halt_keep_voting_and_may_stop_only_afterwar
         assert!(cluster.wait_until(30, |cluster| get_head(cluster, 5).closed_end > slot).await);
         count_released_validators(cluster).await;
         assert_eq!(count_released_validators(cluster).await, 2);
+    });
+}
+
+#[test]
+fn successors_on_empty_disks_start_no_second_ledger() {
+    run_with(ClusterConfig { epoch_count: 2, ..ClusterConfig::new(1, 6) }, async |cluster| {
+        let successors = Vec::from_iter((0..6).map(|validator| cluster.add_host(validator)));
+        let validators = Vec::from_iter(
+            (successors.iter())
+                .map(|&host| Validator::new(&cluster.get_host(host).seed, get_address(host))),
+        );
+        cluster.append_record(100, |roster| roster.validators = validators);
+        cluster.publish_schedule().await;
+        certify_small(cluster, 0).await;
+        cluster.wait_for_slot(cluster.parameters().get_epoch_start(2) + 1).await;
+        let old_head = get_head(cluster, 0);
+        cluster.kill(0..6);
+        cluster.restart(successors.clone()).await;
+        for &host in &successors {
+            let node = cluster.get_host(host).node.as_ref().unwrap();
+            node.schedule().extend(cluster.schedule.get_records(0, usize::MAX)).unwrap();
+        }
+        cluster.wait_slots(8).await;
+        assert!(successors.iter().all(|&host| get_head(cluster, host).height == 0));
+
+        cluster.restart(0..6).await;
+        let has_continued =
+            |cluster: &Cluster| get_head(cluster, successors[0]).height > old_head.height + 2;
+        assert!(cluster.wait_until(10, has_continued).await);
     });
 }
 
