@@ -3,6 +3,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use coreguard_protocol::{Public, ValIndex};
+use rand::seq::IteratorRandom;
 use rand_chacha::ChaCha8Rng;
 
 use super::{Effects, Host, Recipient, Record, View};
@@ -101,6 +102,15 @@ impl<'a> Context<'a> {
             }
         }
         is_valid
+    }
+
+    /// Checks the certificates of one more earlier forger again. A voter that is correct again may be the
+    /// only one with the round changes that the others wait for.
+    pub fn forget_forger(&mut self) {
+        let Outbox { forgers, rng, .. } = &mut *self.outbox;
+        if let Some(&forger) = forgers.iter().choose(rng) {
+            forgers.remove(&forger);
+        }
     }
 
     pub fn is_suspect(&self, index: ValIndex) -> bool {

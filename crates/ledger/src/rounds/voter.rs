@@ -524,6 +524,7 @@ impl Voter {
         if let Some(index) = peers.find(|&index| is_reachable(index)) {
             context.send_to_voter(index, Message::Status(self.get_round()));
         }
+        context.forget_forger();
         self.round.deadline = context.now + ATTEMPT_INTERVAL;
     }
 }

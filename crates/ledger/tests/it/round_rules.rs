@@ -393,3 +393,15 @@ fn voter_seals_nothing_after_a_snapshot_until_it_has_scanned_its_store_again() {
         holdings.finish_scan([], u32::MAX);
     }
 }
+
+#[test]
+fn certificate_of_an_earlier_forger_is_checked_again_after_a_timeout() {
+    let mut script = Script::new();
+    let valid = script.create_certificate(1, Subject::RoundChange(0));
+    script.send_certificate(1, certify_ballot(valid.ballot, QUORUM - 1));
+    for expected_round in [0, 1] {
+        script.send_certificate(1, valid.clone());
+        assert_eq!(script.node.replica.get_round(), expected_round);
+        script.advance_time(Duration::from_secs(10));
+    }
+}

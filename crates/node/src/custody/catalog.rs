@@ -84,11 +84,10 @@ impl Catalog {
         packages.iter().map(is_repeated).collect()
     }
 
-    /// Returns one page of the reports whose shard is stored, and passes `confirm_shard`.
+    /// Returns one page of the reports whose shard is stored.
     pub fn list_holdings(
         &self,
         SurveyRequest { key, mut after }: SurveyRequest,
-        mut confirm_shard: impl FnMut(CoreIndex, ListPosition) -> Result<bool, RequestError>,
     ) -> Result<Vec<ListPosition>, RequestError> {
         let mut records = self.store.iterate_matches(to_store_key(key), after.anchor_slot)?;
         let mut page = Vec::new();
@@ -96,10 +95,7 @@ impl Catalog {
             && let Some(record) = records.next().transpose()?
         {
             let position = to_list_position((record.entry.anchor_slot, record.entry.report_hash));
-            if record.shard_index().is_some()
-                && position > after
-                && confirm_shard(record.entry.core, position)?
-            {
+            if record.shard_index().is_some() && position > after {
                 page.push(position);
                 after = position;
             }

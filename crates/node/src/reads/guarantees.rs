@@ -87,15 +87,11 @@ impl Reads {
         Ok(())
     }
 
-    /// Serves CE 225.
+    /// Serves CE 225. Readers find data by it, also without a quorum, so it names every stored shard.
     pub async fn serve_survey(&self, mut call: Call<'_, SurveyKey>) -> Result<(), RequestError> {
         let survey = call.receive().await?;
-        let (read, ledger) = (self.start_read(call), self.ledger.clone());
-        let page = read.run_job(move |catalog| {
-            let mut confirmer = ledger.create_confirmer();
-            catalog.list_holdings(survey, |core, position| confirmer.confirm_shard(core, position))
-        });
-        let page = page.await?;
+        let read = self.start_read(call);
+        let page = read.run_job(move |catalog| catalog.list_holdings(survey)).await?;
         read.reply(&page).await
     }
 

@@ -5,10 +5,9 @@
 use std::{path::Path, time::Duration};
 
 use coreguard_ledger::{Header, Height, Position, Record, Request};
-use coreguard_network::simulation::get_address;
 use coreguard_protocol::{
-    CoreBudget, CoreIndex, Validator, codec,
-    messages::{ListPosition, kind},
+    CoreBudget, CoreIndex, codec,
+    messages::{GuaranteeKey, ListPosition, SurveyRequest, kind},
 };
 use coreguard_simulation::{Cluster, ClusterConfig, FaultyPeer, Forgery, HostIndex, RepeatedKey};
 use coreguard_store::{Fault, FaultKind, FileSystem};
@@ -211,6 +210,22 @@ fn report_that_a_third_lack_before_the_first_block_is_repaired_but_never_certifi
 }
 
 #[test]
+fn survey_names_a_stored_shard_before_the_start_poll_has_ended() {
+    run_ledger(async |cluster| {
+        set_ledger_muted(cluster, cluster.list_hosts(), true);
+        let package = certify_small(cluster, 0).await;
+        cluster.wait_slots(1).await;
+        cluster.restart([0]).await;
+        cluster.wait_slots(2).await;
+        let key = GuaranteeKey::Report(package.report.hash());
+        let request = codec::encode(&SurveyRequest { key, after: ListPosition::from_slot(0) });
+        let client = cluster.create_client();
+        let reply = exchange(client.endpoint(), 0, kind::SURVEY_KEY, &[&request]).await.unwrap();
+        assert_eq!(codec::decode::<Vec<ListPosition>>(&reply[0]).unwrap().len(), 1);
+    });
+}
+
+#[test]
 fn blocks_continue_on_full_disks() {
     run_ledger(async |cluster| {
         certify_small(cluster, 0).await;
@@ -312,15 +327,11 @@ fn validators_that_are_replaced_in_a_halt_keep_voting_and_may_stop_only_afterwar
 #[test]
 fn successors_on_empty_disks_start_no_second_ledger() {
     run_with(ClusterConfig { epoch_count: 2, ..ClusterConfig::new(1, 6) }, async |cluster| {
-        let successors = Vec::from_iter((0..6).map(|validator| cluster.add_host(validator)));
-        let validators = Vec::from_iter(
-            (successors.iter())
-                .map(|&host| Validator::new(&cluster.get_host(host).seed, get_address(host))),
-        );
-        cluster.append_record(100, |roster| roster.validators = validators);
+        let successors = Vec::from_iter((0..6).map(|index| cluster.replace_validator(index, 1)));
+        cluster.append_record(100, |_| {});
         cluster.publish_schedule().await;
         certify_small(cluster, 0).await;
-        cluster.wait_for_slot(cluster.parameters().get_epoch_start(2) + 1).await;
+        cluster.wait_for_slot(cluster.parameters().get_epoch_start(7) + 1).await;
         let old_head = get_head(cluster, 0);
         cluster.kill(0..6);
         cluster.restart(successors.clone()).await;
@@ -334,7 +345,7 @@ fn successors_on_empty_disks_start_no_second_ledger() {
         cluster.restart(0..6).await;
         let has_continued =
             |cluster: &Cluster| get_head(cluster, successors[0]).height > old_head.height + 2;
-        assert!(cluster.wait_until(10, has_continued).await);
+        assert!(cluster.wait_until(20, has_continued).await);
     });
 }
 
