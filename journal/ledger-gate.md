@@ -134,4 +134,17 @@ I first expected the up to 340 validators of 0.3.0 to need a rule. They need non
 
 The checker no longer exempts what validators delete by their own clocks. It also checks invariant 9 with a live and a late `follow_ledger`, and requires that `follow` returns each certified entry whose package hash is unique.
 
-SEEDS
+The code changed between the batches, so they do not replace the 2,000 seeds of the gate. Mine ran the `dev` profile on a busy host.
+
+| Seeds | Failure | Cause | Change |
+|---|---|---|---|
+| 910003, 910013 | A successor stores two quotas. | It may fill one before it knows its predecessor's reports, which it must not refuse. | **The check:** two quotas for a successor, and one for every other host, which had one more for each replacement |
+| 910026 and others | A gauge counts reports that the checker calls expired. | The checker used the clock. | **The check:** the host's `retained_start` |
+| 910020 and others | `follow` skips certified forgeries. | It omits false reports of a package hash, and my new check was wrong. | **The check:** only unique package hashes |
+| 910036, 910131, 910136, 911019 | `complete_anchor_end` passes a missing package. | An undecided poll counted as an answer. | Custody |
+| 910124 | A new follower with a slow clock stalls. | It fetched schedule records by its own clock. | The client |
+| 912026 | A read by segments root fails after a restart of all with a third down. | I had applied *Assure* to CE 225, which then needed the start poll. | A survey names every stored shard, as in 0.3.0. No reader takes it for a certificate. |
+| 920033 | Two voters are in round 2 and four in round 1 for ever. | The two had sent invalid certificates earlier, and were ignored for good (by reading). | Each timeout forgets one such sender. |
+| 920151 | Five forgeries that a quorum has confirmed stay pending. | Their shards contradict their reports, so repair refuses them after disks are lost. | **The check:** invariant 8 exempts such reports. Invariant 2 does not. |
+
+`validator_with_an_unreadable_log_keeps_assuring` required that such a validator never votes, and became `validator_with_an_unreadable_log_votes_again`. The store's `read_error_fails_the_open_only_if_it_may_hide_an_item` became `unreadable_block_shortens_the_log_and_never_hides_later_items`.

@@ -52,6 +52,8 @@ pub(crate) struct LedgerHistory {
     pub entries: BTreeMap<Entry, EntryHistory>,
     /// Each with its height and its index in that block.
     pub certified: BTreeMap<Entry, (Height, u32)>,
+    /// The forged reports that contradict their shards, so that repair cannot replace a lost one.
+    pub unrepairable_reports: BTreeSet<Hash>,
     /// The indices that may lie or lose data. Without them, only invariant 1 is checked.
     pub faulty_indices: Option<BTreeSet<ValIndex>>,
     /// The indices that have lost a disk since a new height last became final.

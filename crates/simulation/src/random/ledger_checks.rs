@@ -28,6 +28,7 @@ fn list_uncertified_receipts(cluster: &Cluster) -> Vec<Entry> {
     let uncertified = history.entries.iter().filter(|(entry, assured)| {
         assured.assurers.len() >= parameters.quorum()
             && entry.anchor_slot >= oldest_anchor
+            && !history.unrepairable_reports.contains(&entry.report_hash)
             && !history.certified.contains_key(entry)
     });
     uncertified.map(|(entry, _)| *entry).collect()
