@@ -144,7 +144,18 @@ The code changed between the batches, so they do not replace the 2,000 seeds of 
 | 910036, 910131, 910136, 911019 | `complete_anchor_end` passes a missing package. | An undecided poll counted as an answer. | Custody |
 | 910124 | A new follower with a slow clock stalls. | It fetched schedule records by its own clock. | The client |
 | 912026 | A read by segments root fails after a restart of all with a third down. | I had applied *Assure* to CE 225, which then needed the start poll. | A survey names every stored shard, as in 0.3.0. No reader takes it for a certificate. |
-| 920033 | Two voters are in round 2 and four in round 1 for ever. | The two had sent invalid certificates earlier, and were ignored for good (by reading). | Each timeout forgets one such sender. |
+| 920033, 920339 | Two voters stay one round ahead of the others for ever. | The two had sent invalid certificates earlier, and were ignored for good (by reading). | Each timeout forgets one such sender. |
 | 920151 | Five forgeries that a quorum has confirmed stay pending. | Their shards contradict their reports, so repair refuses them after disks are lost. | **The check:** invariant 8 exempts such reports. Invariant 2 does not. |
 
 `validator_with_an_unreadable_log_keeps_assuring` required that such a validator never votes, and became `validator_with_an_unreadable_log_votes_again`. The store's `read_error_fails_the_open_only_if_it_may_hide_an_item` became `unreadable_block_shortens_the_log_and_never_hides_later_items`.
+
+## Open
+
+**The gate does not hold.** 2,000 new seeds have not run since these fixes, and the ledger's CPU time was not reduced.
+
+- Seed 920006 stores two quotas on one host. Its cause was not found.
+- The four changes of checks above have had no second reader, except that of the quota.
+- The tests in `simulation/tests/it/ledger.rs` were not run without their fixes. 22 mutations cover the rules in `crates/ledger`, and the others last ran before the switch.
+- None of these runs had real validators of 0.3.0, and the flood and the suspects never ran on a network.
+- `Catalog::find_entry` accepts any shard index, so a key that returns at another index can state that it holds a shard that is not its own (by reading).
+- A lost predecessor is a known loss, but its successor may still deny.
