@@ -31,6 +31,7 @@ A successor may store two quotas of one group. It fills one before it can know w
 - **"A listing is unsynced while a candidate is undecided."** One validator down and a report that only its signers held then stopped `list` on all cores during a halt. Any two thirds of the listings include a correct holder anyway.
 - **"After a common restart, the ledger covers the gap within two slots."** At 96 validators it did not. The listings are now compared as soon as the head is confirmed and old.
 - **"An event count identifies what was compared."** A review found that another branch reuses the indices, so the cursor also has one event. It also found that a candidate was forgotten at its certification, before the walk had read that event. Only the walk removes decided candidates now.
+- **"Peers supply an unreadable chunk of events."** In `test_read_errors_deny_package` all devices fail their reads for some seconds. Every validator then forgot the same chunk, and `follow` did not return a certified package afterwards. A chunk is now kept if `identity` is unreadable too, as the store's records are.
 
 ## Limits
 
@@ -45,8 +46,9 @@ A successor may store two quotas of one group. It fills one before it can know w
 - A head that no quorum has confirmed yet can advance the saved `compared_end`, and remove unclaimed reports by its events. Retired keys could sign such a head.
 - Another branch of the ledger makes the walk start again, but does not lower `compared_end`.
 - A report of an earlier release that fewer than two thirds hold is repaired, but stays pending. No test upgrades a disk of 0.3.0 on which a real `Expired` rests: the tests write its state files.
-- The system tests of `repair` and `storage` ran once, on a host with a load average above 200, and 22 of 31 passed. `test_live_backup_excludes_packages`, `test_old_disk_hidden_by_newer_index` and `test_damaged_run_blocks_read_only_start` failed in their setup, by a timeout or `Overloaded`. In `test_read_errors_deny_package`, `follow` did not return the package within 10 s after the read errors, although `list` did. Its cause is unknown, and it may be a wrong answer.
-- `test_sweep_ends_without_restoring`, `test_complete_without_late_certificate`, `test_liar_counts_twice_against_certification`, `test_upgrade_leaves_no_synced_quorum` and `test_restart_after_upgrade_blocks_successors` were adapted after that run.
+- The system tests of `repair` and `storage` ran on a host with a load average above 200. `test_old_disk_hidden_by_newer_index` and `test_damaged_run_blocks_read_only_start` failed in their setup, because validators were `Overloaded`, and were not repeated.
+- `test_upgrade_leaves_no_synced_quorum` and `test_restart_after_upgrade_blocks_successors` were adapted to `state/custody-cursor`, and have not run since. Seed 920006 was not repeated after the change of its check.
+- No test in virtual time has a read error of all devices while events are read.
 
 ## Mutations
 
