@@ -1,9 +1,9 @@
 # The ledger's gate
 
 Before any answer uses the ledger, `full-count` must keep every package inside its slot for at most 12 more CPU-seconds per slot than 7ca1b54f, and 2,000 new seeds must keep the ledger's invariants.
-**The gate does not hold.** The cost is 14.6 CPU-seconds between the medians, and 9 seeds violate invariant 8. Nothing was run again.
+The first measurement failed both: the cost was 14.6 CPU-seconds between the medians, and 9 seeds violated invariant 8. [The fixes](#fixes) follow it.
 
-Each measurement had a fresh virtual machine with 32 cores (AMD EPYC) and 126 GiB that ran nothing else.
+Each measurement of the next two sections had a fresh virtual machine with 32 cores (AMD EPYC) and 126 GiB that ran nothing else.
 
 ## `full-count`
 
@@ -79,14 +79,83 @@ The message lists each validator's height, round, `closed_end` and `retained_sta
 Each seed fails again at a66972d2, and its log shows one of two causes.
 
 - **Eight seeds have an unreadable block in the ledger's log.** `Driver::open` then fails for ever, because the block may hide a vote, and that validator never has a head. The fix is to treat such a log as a lost disk, which the start poll already makes safe, and to overwrite it.
-- **In 900579 the ledger stays at height 55 with `closed_end` 19**, while the scenario replaces validators on full disks and stops their predecessors. The head's voters are probably gone; that was not traced. The authority would have to defer replacements during a halt, and its block that restarts the ledger is not built.
+- **In 900579 the ledger stays at height 55 with `closed_end` 19**, while the scenario replaces validators on full disks and stops their predecessors. Successors that had started on full disks could not create their logs, which halted it. Its log then shows `status` releasing three of the six validators, hosts 7, 8 and 9, in that halt.
 
-## What the gate still needs
+## Fixes
 
-Commit 7961aa92 fixed both causes and the leads of item 4, and the nine seeds pass with it. It also closes a slot at 682 seals. Items 3 and 5 are done only in commit b39dfeac, which is not in this tree, and whose version of this file has the details. That commit also fixes a halt that this tree still has: a voter ignores all certificates of a peer that has once sent an invalid one.
+All nine seeds pass after the first three rows. A change of the code also changes what a seed does, so each cause has a test of its own, in `simulation/tests/it/ledger.rs` unless it names another file.
 
-1. The two causes above, and 2,000 seeds that are new again.
-2. A profile of the pool `short` at full count, and the cause of the peak in slot 5. A run with `block_ms = 60000` would separate the ledger's cost from that of the other changes.
-3. A flood that sends each report to different voters still delays other cores. See [the checks of the rules](ledger-model.md), which also has two mutations without a result.
-4. [The review's leads](bugs/review-of-store-and-ledger-leads.md), and `encode_inherited`, which answers from a head that may not be durable.
-5. The release that switches must ignore drops and closings from before rule 1 is enforced. No release has run the ledger, so a new signing context for its blocks suffices.
+| Fault | Fix | Test |
+|---|---|---|
+| An unreadable block in the log | The log keeps its readable prefix, and erases a checkpoint that could return. | `validator_with_an_unreadable_log_votes_again` |
+| Voters were released in a halt. | A release needs a head that the successor's roster has signed. Every key of a retained slot may fetch blocks. | `validators_that_are_replaced_in_a_halt_…` |
+| Votes followed an undecodable record. | The next write is a checkpoint. | `votes_after_an_undecodable_record_are_replayed` |
+| `GetInherited` served anyone, from a volatile head, under the state's lock. | Only the successor, once the log has that head, with at most 2^17 entries | `predecessor_answers_only_its_successor_…` |
+| Each request encoded its own snapshot. | One encoding for each head and starting block | None for the sharing |
+| A known loss became a denial or a seal. | The rule *Loss* | `known_loss_neither_expires_a_receipt_…` |
+| A snapshot of another branch left pruned entries unknown. | The store is scanned again. | `round_rules.rs` of the ledger |
+| A quorum of new successors could start a second ledger. | Each asks its predecessor first. | `successors_on_empty_disks_start_no_second_ledger` |
+| *Assure* was not enforced. | `node/src/ledger/assurance.rs`, and a new context for votes | `stored_shard_is_assured_and_confirmed_only_…` |
+| A flood to different voters delayed all cores. | A common statement | `split_statements.rs` of the ledger |
+| Invalid BLS votes cost each leader up to 1,000 pairings. | Leaders name suspects. | `correct_leaders.rs` of the ledger |
+
+### A known loss
+
+A seal covers all earlier slots, so a validator that may have lost an unregistered report can seal nothing until the others have closed its slot. With 683 seals needed, 341 such validators would stop closure until retention ends. Safety needs only 682, so that is now the threshold, and the model passes with it.
+
+More than a third can have a loss after a restore of live backups. Three ways out were considered.
+
+| Way out | Verdict |
+|---|---|
+| Seal after a number of blocks. | A timeout would turn unknown into an answer. |
+| The operator deletes `state/lost-end`. | It adds a step to every such restore, and closure stops until someone notices. |
+| Every voter confirms that it holds no unregistered report of those slots. | Chosen. It runs only if closure is overdue, and one silent voter delays it. |
+
+An empty disk and a lost predecessor still count among the 341 faults, and may deny.
+
+### Floods
+
+| Option | Verdict |
+|---|---|
+| List only the most unanimous entries in every second block. | It remains for dissent on many cores. In a flood it delayed other cores by a block or more. |
+| Pack the claims, and limit the flooded cores' entries. | Ten contested entries already make 683 statements differ. Their signatures alone have 45 KB, which is 0.75 s of a leader's link at 1,023 voters (computed). |
+| Flag flooded cores in the state. | Each rotation and each new anchor slot would first surprise a leader. |
+| The leader asks for signatures of one weaker statement. | Chosen. It needs no change of the block, and costs one round trip in such blocks. |
+
+With 512 entries that each reach a random quarter of 1,023 voters, another core's entry is certified by the next block in four of four blocks, and the statement has under 64 bytes. That test has one real leader and no network, so the delay in seconds was not measured. Such a block decides about one of the flood's entries, and most voters still fetch the entries that they lack.
+
+A leader that only remembered its own findings would not help, because 1,023 leaders take turns. A permanent ban would halt the ledger once more than a third have ever sent a bad vote. So suspects are only checked last, and a faulty leader can make the next one pay again.
+
+### The upgrade
+
+I first expected the up to 340 validators of 0.3.0 to need a rule. They need none: a drop or a closing takes 682 statements of upgraded validators, and a receipt's quorum shares a correct one with those. A faulty leader could give the first block an old time, which would exempt later slots from the rule for repairs. Voters therefore refuse a first block whose slot is settled by their clocks.
+
+## Seeds after the switch
+
+The checker no longer exempts what validators delete by their own clocks. It also checks invariant 9 with a live and a late `follow_ledger`, and requires that `follow` returns each certified entry whose package hash is unique.
+
+The code changed between the batches, so they do not replace the 2,000 seeds of the gate. Mine ran the `dev` profile on a busy host.
+
+| Seeds | Failure | Cause | Change |
+|---|---|---|---|
+| 910003, 910013 | A successor stores two quotas. | It may fill one before it knows its predecessor's reports, which it must not refuse. | **The check:** two quotas for a successor, and one for every other host, which had one more for each replacement |
+| 910026 and others | A gauge counts reports that the checker calls expired. | The checker used the clock. | **The check:** the host's `retained_start` |
+| 910020 and others | `follow` skips certified forgeries. | It omits false reports of a package hash, and my new check was wrong. | **The check:** only unique package hashes |
+| 910036, 910131, 910136, 911019 | `complete_anchor_end` passes a missing package. | An undecided poll counted as an answer. | Custody |
+| 910124 | A new follower with a slow clock stalls. | It fetched schedule records by its own clock. | The client |
+| 912026 | A read by segments root fails after a restart of all with a third down. | I had applied *Assure* to CE 225, which then needed the start poll. | A survey names every stored shard, as in 0.3.0. No reader takes it for a certificate. |
+| 920033, 920339 | Two voters stay one round ahead of the others for ever. | The two had sent invalid certificates earlier, and were ignored for good (by reading). | Each timeout forgets one such sender. |
+| 920151 | Five forgeries that a quorum has confirmed stay pending. | Their shards contradict their reports, so repair refuses them after disks are lost. | **The check:** invariant 8 exempts such reports. Invariant 2 does not. |
+
+`validator_with_an_unreadable_log_keeps_assuring` required that such a validator never votes, and became `validator_with_an_unreadable_log_votes_again`. The store's `read_error_fails_the_open_only_if_it_may_hide_an_item` became `unreadable_block_shortens_the_log_and_never_hides_later_items`.
+
+## Open
+
+**The gate does not hold.** 2,000 new seeds have not run since these fixes, and the ledger's CPU time was not reduced.
+
+- Seed 920006 stores two quotas on one host. Its cause was not found.
+- The four changes of checks above have had no second reader, except that of the quota.
+- The tests in `simulation/tests/it/ledger.rs` were not run without their fixes. 22 mutations cover the rules in `crates/ledger`, and the others last ran before the switch.
+- None of these runs had real validators of 0.3.0, and the flood and the suspects never ran on a network.
+- `Catalog::find_entry` accepts any shard index, so a key that returns at another index can state that it holds a shard that is not its own (by reading).
+- A lost predecessor is a known loss, but its successor may still deny.
