@@ -1,5 +1,7 @@
 # The ledger's gate
 
+This page describes [the switch](ledger-switch.md), which also has the latest 2,000 seeds. Of the fixes below, the tree has only those of commit 7961aa92: the first four rows and the known loss. It still ignores for good a peer that once sent an invalid certificate, which can halt its ledger.
+
 Before any answer uses the ledger, `full-count` must keep every package inside its slot for at most 12 more CPU-seconds per slot than 7ca1b54f, and 2,000 new seeds must keep the ledger's invariants.
 The first measurement failed both: the cost was 14.6 CPU-seconds between the medians, and 9 seeds violated invariant 8. [The fixes](#fixes) follow it.
 

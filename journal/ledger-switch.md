@@ -1,9 +1,9 @@
 # The switch to the ledger, and why it is not in the tree
 
 ## State
-All four users of the polls were switched, and their polls deleted: `Expired`, listings and followers; completeness, handover and roots; retention; the schedule. The same commits add `follow --final`, `follow_ledger`, `proof`, `network recover`, and the ledger's monitoring. Their README has 10 known issues in place of 39, but several of the removed ones became stated limits.
+All four users of the polls were switched, and their polls deleted: `Expired`, listings and followers; completeness, handover and roots; retention; the schedule. The same commits add `follow --final`, `follow_ledger`, `proof`, `network recover`, and the ledger's monitoring. Their README has 13 known issues in place of 41, but several of the removed ones became stated limits.
 
-**The gate does not hold, so the commit "Take the switch out of the tree until its gate holds" removes all of that again. Revert that commit to continue.** The switch's last commit is dacbaa18. Its decisions are in [completeness](completeness.md), [retention](retention.md), [the schedule](ledger-schedule.md), [listings](ledger-clients.md), [the final order](final-order.md) and [the gate](ledger-gate.md). Those pages describe that commit.
+**The gate does not hold, so commit 32dd1d0f removes all of that again. `git revert 32dd1d0f` restores it.** The switch's last commit is dacbaa18. Its decisions are in [completeness](completeness.md), [retention](retention.md), [the schedule](ledger-schedule.md), [listings](ledger-clients.md), [the final order](final-order.md) and [the gate](ledger-gate.md). Those pages describe that commit.
 
 Against the tree without it, the switch adds 9,655 lines of product source and deletes 9,622. The design expected 6,000 fewer lines. The figures include the new features and the unit tests inside source files.
 
