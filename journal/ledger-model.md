@@ -19,7 +19,7 @@ Keys affect each other only through the statements that blocks include. So the s
 | 9, three liars (ignored) | 6 | 2,428 | 3,381,629 |
 | 6, two liars, a replacement (two cases, ignored) | 5 | 33,560 | 114,154,837 |
 
-The ignored rows ran before the check of single seals was added. That check exists because closure needs one seal more than safety does, which hid a successor's wrong seal. The model assumes that a head is durable, and omits quotas and retention.
+The table was measured while a slot closed at 683 seals, which is one more than safety needs and hid a successor's wrong seal. It now closes at 682, and the ignored rows have not run since. The model assumes that a head is durable, and omits quotas and retention.
 
 ## Rounds
 
@@ -36,12 +36,7 @@ The ignored rows ran before the check of single seals was added. That check exis
 | Each voter could make a validator keep an early message of 4 MB. | Reading | At most 128 KiB |
 | A snapshot's roster was indexed before it was authenticated, which overflowed 16 bits. | Reading | Its hash is compared first. |
 
-These are open, and were found by reading:
-
-- A predecessor answers from a head that may not be durable. After a crash it can assure on the parent.
-- Nothing in the crate keeps an `Expired` of 0.3.0 true, since it does not restrict repair.
-- Each invalid BLS vote costs the leader pairing checks, up to about 1,000 for 340 liars, and its sender is not remembered.
-- Liars can also make correct entries look less unanimous than a flood's.
+Later findings and their fixes are in [the gate's journal](ledger-gate.md#fixes). Liars can still make correct entries look less unanimous than a flood's.
 
 ## Mutations
 
@@ -66,8 +61,8 @@ These are open, and were found by reading:
 | certify at 682 | `report_model::receipt_never_expires_with_a_third_of_liars` |
 | certify at 684 | `report_model::receipt_never_expires_and_is_certified_with_a_liar_and_a_lost_disk` |
 | drop at 683 | `blocks::tally_has_exact_thresholds` |
-| close at 682 | `report_model::receipt_never_expires_with_a_third_of_liars` |
-| close at 684 | `report_model::receipt_never_expires_and_is_certified_with_a_liar_and_a_lost_disk` |
+| close at 681 | `report_model::receipt_never_expires_with_a_third_of_liars` |
+| close at 683 | `blocks::tally_has_exact_thresholds` |
 | close an unsettled slot | `blocks::tally_has_exact_thresholds` |
 | register in a closed slot | `report_model::receipt_never_expires_with_a_third_of_liars` |
 | register a dropped entry | `report_model::receipt_never_expires_with_a_third_of_liars` |
@@ -117,5 +112,11 @@ These are open, and were found by reading:
 | count slewed time | `correct_leaders::slewed_clocks_do_not_shorten_retention` |
 | list a backlog first | `correct_leaders::flood_and_backlog_do_not_delay_a_new_report` |
 | list no forwarded entry | `correct_leaders::report_that_only_some_voters_hold_is_forwarded_and_dropped` |
-| keep the normal list if statements overflow | No result yet |
-| list only retries in every block | No result yet |
+| keep the normal list if statements overflow | `split_statements::entries_are_decided_although_a_quorum_of_statements_exceeds_a_block` |
+| list only retries in every block | `split_statements::every_second_block_lists_new_reports_although_statements_exceed_it` |
+| deny a lost entry | `blocks::known_loss_is_neither_denied_nor_sealed` |
+| seal the slot of a lost entry | `blocks::known_loss_is_neither_denied_nor_sealed` |
+| ask for no common statement | `split_statements::flood_to_different_voters_delays_no_other_core` |
+| sign any common statement | `round_rules::voter_signs_only_a_common_statement_that_its_own_implies` |
+| keep suspects to oneself | `correct_leaders::invalid_bls_votes_are_checked_at_only_one_height` |
+| never verify a suspect's vote | `correct_leaders::false_suspicion_halts_no_round` |

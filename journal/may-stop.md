@@ -41,3 +41,19 @@ The first guess was a report that liars had split. The successor's reply, `Shard
 
 With several successors, a signature of one renewed the last pass for all. A pass now sends one page to each in turn, and the last
 result counts only if every successor has signed since the request.
+
+## On the ledger
+
+The seals' exclusions are gone, and three exceptions with them. The predecessor still names its shards, but the successor decides which missing ones matter.
+
+| Option | Why not |
+|---|---|
+| The predecessor looks each entry up in its ledger | It has left the mesh, so its head stops and nobody serves it events. This was built first for the condition that its key no longer votes. The first `status` then always said "needed", and a restarted predecessor never confirmed its head: 16 tests failed. |
+| A timeout for undecided entries | A partition as long as the timeout would release a holder of a receipt's package. |
+| The successor excuses a closed, uncertified report, and an undecided one that its quota has refused | Chosen. A lying successor could already sign for shards that it lacks. |
+
+The successor must also be complete by the ledger's events, always. That replaced a poll of all validators and a guess at whether the predecessor's disk was its real one, which liars' claims could block. It records the release only once a later roster has signed its head, and it has inherited the undecided entries.
+
+No test reaches the refusal by quota. A successor accepts twice the quota from its predecessor, and we found no placement of shards among nine validators that exceeds that and stays undecided.
+
+Removing the seals had also removed a guard. In a halt, a successor, one validator that had been down and two liars were two thirds that listed nothing, although the predecessor had assured the package. `successor_does_not_deny_a_package_of_a_slot_that_it_has_not_closed` found it, and the guard is back.

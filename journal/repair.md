@@ -37,6 +37,8 @@ Only the last was built. The figures of the others are on paper.
 
 ## Open
 
+The first two items date from the rounds of seals. [The ledger](completeness.md) has since removed their causes, and the starvation of old packages in the review below.
+
 - `scenarios/repair.toml` fails `holders_min` in some runs: 336, 342 and 340 of 342, the last with the fix of the unsynced listings. In that run two returned validators never requested one or two anchor slots, after two listers that called themselves synced had shown them nothing. `check_list_request` calls a range synced if `recent.end` is at most six slots old, even beyond `recent.end`. A returned validator thus vouches for the last slots of its outage before it has compared them. The logs do not name the listers, so this last step is inferred. Only the closing round, 42 slots apart on average, finds those guarantees. Proposed: for a validator, a listing is synced only if the lister has run without interruption since the end of its compared slots, or has compared the range. The testbed's count is not the cause: its scan took 0.7 s, and the wipe is 6 s later.
 - With 1,023 validators on one host, 340 that restarted together restored no shard in 70 s. By the code, a guarantee older than seven slots needs a round of 683 queries 21 ms apart (14 s), a quiet period (5 s) and a commit (up to 1.5 s): about 21 s after the start. `pace_background` adds 20 queueing delays per query, which is 68 s at 5 ms. At 342 on a saturated host the first round took a median of 26 s, against about 1 s on a quieter one. Rounds that end at scattered times then extend the quiet period, up to 61 s. `long-outage.toml` has not been run with this design.
 - The runs are too short to reach `repair_mbit`, so the sustained rate is shown only in the simulation.

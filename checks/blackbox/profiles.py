@@ -146,7 +146,6 @@ PROFILES = {
         ),
         Profile("outputs", 6, is_scripted=True, has_load=False, has_namespaces=True),
         Profile("years", 6, is_scripted=True),
-        Profile("years-unassisted", 6, is_scripted=True),
         Profile("slips", 6, epoch_slots=8, is_scripted=True),
         Profile("addresses", 6, is_scripted=True),
         Profile(

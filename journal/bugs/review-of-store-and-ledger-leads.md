@@ -2,6 +2,8 @@
 
 These come from reading the code. None has been reproduced. The worst are first.
 
+The first five, and those on `Driver::open` and `View`, are [fixed](../ledger-gate.md#fixes). A very large snapshot can still exceed its timeouts on a slow link.
+
 ## The signer does not enforce the rule Assure
 
 `node/src/signer.rs` calls `request_assurance`, gives the result to the probe, and signs whatever it is. Validators of release 0.3.0 do not know the rule either. A receipt can therefore form for an entry that the ledger drops, or whose slot it closes. No answer uses the ledger yet, but its events are kept for two retention periods. The release that starts to use them must not trust a drop or a closing from before the rule was enforced by a quorum.

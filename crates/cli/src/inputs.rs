@@ -24,7 +24,7 @@ use coreguard_runtime::{format_unreadable_path, mask_secrets, read_limited, read
 /// The path that means standard input or standard output.
 pub const STANDARD_STREAM: &str = "-";
 /// Its schedule records are all of a receipt that can be large.
-const MAX_RECEIPT_LEN: usize = 2 * MAX_RECORD_LIST_LEN;
+pub const MAX_RECEIPT_LEN: usize = 2 * MAX_RECORD_LIST_LEN;
 /// About 10,000 changes of the roster at 1,023 validators, in the format of release 0.1.0.
 const MAX_RECORDS_FILE_LEN: usize = 1 << 30;
 
@@ -248,7 +248,12 @@ pub fn load_network(path: &Path) -> Result<Network> {
 }
 
 pub fn read_receipt(path: &Path) -> Result<Receipt> {
-    Receipt::from_bytes(&read_bytes(path, MAX_RECEIPT_LEN)?)
+    parse_receipt(path, &read_bytes(path, MAX_RECEIPT_LEN)?)
+}
+
+/// Parses the `contents` of the file at `path`.
+pub fn parse_receipt(path: &Path, contents: &[u8]) -> Result<Receipt> {
+    Receipt::from_bytes(contents)
         .with_context(|| format!("{} is not a valid receipt", path.display()))
 }
 

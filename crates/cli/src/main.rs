@@ -25,7 +25,7 @@ use coreguard_coding::{Allocator, Code, configure_allocator, configure_short_liv
 
 use crate::{
     commands::{
-        audit, commit, demo, fetch, follow, keys, list, network, node, receipt, run, status,
+        audit, commit, demo, fetch, follow, keys, list, network, node, proof, receipt, run, status,
         submit, tickets, verify,
     },
     output::Report,
@@ -61,7 +61,9 @@ enum Command {
     /// Rebuild and verify a package's bundle, segments or file
     #[command(subcommand)]
     Fetch(fetch::Command),
-    /// Check a receipt, offline unless validators have been replaced
+    /// Write the proof that the ledger has certified a package, waiting for it if necessary
+    Proof(proof::Args),
+    /// Check a receipt or a finality proof, offline unless validators have been replaced
     Verify(verify::Args),
     /// List the guaranteed packages of a core
     List(list::Args),
@@ -117,6 +119,7 @@ fn run_command(command: Command, is_json: bool) -> Result<Report> {
         Command::Run(args) => run::run(args, is_json),
         Command::Submit(args) => submit::run(args, is_json),
         Command::Fetch(command) => run_interruptible(fetch::run(command)),
+        Command::Proof(args) => run_interruptible(proof::run(args)),
         Command::Verify(args) => run_interruptible(verify::run(args)),
         Command::List(args) => run_interruptible(list::run(args, is_json)),
         Command::Follow(args) => follow::run(args, is_json),

@@ -1,12 +1,12 @@
 //! Audits: repeating what a package's guarantors had to check and compute.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use coreguard_protocol::{
     Package, SegmentTreeRoot, VerifiedBundle, VerifiedGuarantee, WorkPackageHash,
     messages::GuaranteeKey,
 };
-use coreguard_recovery::Source;
+use coreguard_recovery::{Error::TooFewRoots, Source};
 use coreguard_refine::{Refiner, ReportError, compute_report};
 use coreguard_runtime::{Pool, run_blocking};
 use futures::{
@@ -135,6 +135,21 @@ impl Client {
             unverified.extend((!is_verified).then_some(key));
         }
         Ok(unverified)
+    }
+
+    /// See [`coreguard_recovery::Recovery::fetch_expired_roots`].
+    async fn fetch_expired_roots(
+        &self,
+        keys: &[GuaranteeKey],
+    ) -> Result<BTreeMap<GuaranteeKey, SegmentTreeRoot>, Error> {
+        if keys.is_empty() {
+            return Ok(BTreeMap::new());
+        }
+        let epoch = self.fetch_confirmed_epoch().await?;
+        self.recovery.fetch_expired_roots(&epoch, keys).await.map_err(|error| match error {
+            TooFewRoots { actual, quorum } => Error::TooFewAnswers { quorum, actual },
+            error => error.into(),
+        })
     }
 
     /// Returns each dependency of `package` with its retained, authentic guarantees.

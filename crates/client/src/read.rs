@@ -203,17 +203,8 @@ impl Client {
             self.skip_expired_anchors(guarantee.anchor_slot()).await;
             Ok(self.recovery.collect_certificate(guarantee, COLLECT_TIMEOUT).await?)
         };
-        let result = self.run_with_clock_sync(collect).await;
-        if let Err(Error::Recovery(coreguard_recovery::Error::Expired { .. })) = result
-            && let slot = guarantee.anchor_slot()
-            && let Ok((ranges, _)) =
-                Box::pin(self.find_listed_anchors(slot..slot.saturating_add(1))).await
-            && !ranges.is_empty()
-        {
-            return Err(Error::Overtaken(guarantee.package_hash()));
-        }
-        let certificate = result?;
-        let schedule = self.confirm_signers(guarantee, &certificate).await?;
+        let certificate = self.run_with_clock_sync(collect).await?;
+        let schedule = self.schedule.clone();
         let guarantee = guarantee.clone();
         Ok(run_blocking(Pool::Short, move || {
             VerifiedReceipt::new(&schedule, guarantee, certificate)

@@ -43,6 +43,18 @@ pub enum Permission {
     Unknown,
 }
 
+impl Permission {
+    /// Returns what follows from `status` alone, if the ledger has decided the entry.
+    pub fn from_status(status: Status) -> Option<Self> {
+        match status {
+            Status::Certified => Some(Self::Granted),
+            Status::Dropped => Some(Self::Refused),
+            Status::Closed => Some(Self::IfCertified),
+            Status::Unregistered | Status::Pending => None,
+        }
+    }
+}
+
 /// What a validator knows of the shards that its index holds, as far as the ledger has not decided them.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Holdings {
@@ -128,6 +140,14 @@ impl Holdings {
         (self.known_end, self.is_scanned) = (end_slot.min(self.overflow_start), true);
     }
 
+    /// Requires a new scan and the inherited entries again. A snapshot may be of another branch, which
+    /// has not decided the entries that [`Self::prune`] has forgotten.
+    pub(crate) fn forget_scan(&mut self) {
+        // The overflow voids a scan that is in progress.
+        (self.known_end, self.overflow_start) = (0, 0);
+        self.inherited = (self.term_start == 0).then(BTreeSet::new);
+    }
+
     /// Notes `entries` whose shards may have been assured, and are damaged. It must precede the
     /// [`Self::finish_scan`] of their slots.
     pub fn add_doubtful(&mut self, entries: impl IntoIterator<Item = Entry>) {
@@ -206,12 +226,10 @@ impl Holdings {
     pub fn request_assurance(&mut self, state: &State, entry: Entry, now: Duration) -> Permission {
         let (parameters, height) = (state.parameters(), state.header().height);
         let status = state.get_status(&entry);
-        match status {
-            Status::Certified => return Permission::Granted,
-            Status::Dropped => return Permission::Refused,
-            Status::Closed => return Permission::IfCertified,
-            Status::Unregistered | Status::Pending => self.add_entry(entry, now),
+        if let Some(permission) = Permission::from_status(status) {
+            return permission;
         }
+        self.add_entry(entry, now);
         let Some(start_height) = self.start_height else { return Permission::Unknown };
         // Until this key's term starts, its predecessor makes statements on heads that may be later.
         let is_term_final = is_record_final(state, self.term_start);

@@ -8,7 +8,7 @@ use coreguard_protocol::{
 };
 use jam_codec::Compact;
 
-use crate::{Signatures, keys::Payload};
+use crate::{Signatures, State, keys::Payload};
 
 /// What a voter says about one entry.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode)]
@@ -80,6 +80,17 @@ impl Statement {
         self.claims.has_len(entry_count) && self.lagging_cores.has_len(core_count.into())
     }
 
+    /// Returns whether `other` is a statement on `head` that claims and seals no more than this one.
+    pub fn implies(&self, other: &Self, head: &State) -> bool {
+        let settled_end = head.get_settled_end();
+        let mut claims = self.claims.iterate_values().zip(other.claims.iterate_values());
+        let mut ends =
+            self.iterate_sealed_ends(settled_end).zip(other.iterate_sealed_ends(settled_end));
+        other.is_well_formed(head.get_listed_entries().len(), head.parameters().core_count())
+            && claims.all(|(claim, other_claim)| [claim, Claim::Unknown].contains(&other_claim))
+            && ends.all(|(end, other_end)| other_end <= end)
+    }
+
     /// Iterates over each core's first unsealed slot, on a head whose first unsettled one is `settled_end`.
     pub(crate) fn iterate_sealed_ends(&self, settled_end: Slot) -> impl Iterator<Item = Slot> {
         let lagging_end = self.sealed_end.min(settled_end);
@@ -106,17 +117,16 @@ pub(crate) struct Tally {
 }
 
 impl Tally {
-    /// `groups` must be well formed, and have no voter twice.
-    pub fn new(
-        groups: &[StatementGroup],
+    /// Each of `statements` must be well formed, and has the number of its voters.
+    pub fn new<'a>(
+        statements: impl IntoIterator<Item = (&'a Statement, usize)>,
         parameters: &Parameters,
         entry_count: usize,
         settled_end: Slot,
     ) -> Self {
         let mut claim_counts = vec![[0; 3]; entry_count];
         let mut seal_counts = vec![BTreeMap::<Slot, usize>::new(); parameters.core_count().into()];
-        for StatementGroup { statement, signatures } in groups {
-            let voter_count = signatures.iterate_signers().count();
+        for (statement, voter_count) in statements {
             for (counts, claim) in claim_counts.iter_mut().zip(statement.claims.iterate_values()) {
                 counts[claim as usize] += voter_count;
             }

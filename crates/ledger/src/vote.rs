@@ -31,7 +31,7 @@ pub struct Ballot {
 
 impl Ballot {
     pub(crate) fn to_payload(self) -> Payload {
-        Payload::new(&(b"coreguard_ledger_vote", self))
+        Payload::new(&(b"coreguard_ledger_ballot", self))
     }
 }
 

@@ -133,6 +133,12 @@ impl Endpoint {
         self.engine.lock().set_validators(validators);
     }
 
+    /// Makes the connections of the outsider `peer` the last to be closed for new ones. That holds for
+    /// the peers of the latest calls, up to half of [`OutsiderLimits::max_connections`](crate::OutsiderLimits).
+    pub fn reserve_connection(&self, peer: PeerId) {
+        self.engine.lock().reserve_connection(peer);
+    }
+
     /// Makes `peer` be dialed at `address`, whichever address a caller gives. `None` undoes that.
     pub fn override_address(&self, peer: PeerId, address: Option<SocketAddr>) {
         self.engine.lock().override_address(peer, address);

@@ -16,6 +16,7 @@
 //! | `signer` | Owns the secret keys and the signing log |
 //! | `custody` | Owns the store: ingests, looks up, backfills and expires records |
 //! | `chain` | Follows the schedule, checks the clock and keeps the mesh current |
+//! | `migration` | Reads the state files of earlier releases |
 //! | `limits` | Shares memory between peers, and detects overload |
 //! | `timing` | Derives timeouts, intervals and delays from the parameters |
 //! | `supervisor` | Runs every task, and stops the node if one fails |
@@ -34,6 +35,7 @@ mod guarantor;
 mod inspection;
 mod ledger;
 mod limits;
+mod migration;
 mod node;
 mod reads;
 mod relay;

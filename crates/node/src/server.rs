@@ -167,7 +167,6 @@ impl Server {
 
     fn route_call<'a>(&'a self, request: &'a mut Request) -> Option<(Access, Handler<'a>)> {
         let Self {
-            chain,
             guarantor,
             floor_keeper,
             reads,
@@ -203,16 +202,12 @@ impl Server {
             CheckRepeatedHashes: Anyone => reads.serve_repetition_check,
             FindDeletedExporter: Anyone => reads.serve_deleted_exporter,
             ListGuarantees: Anyone => reads.serve_list,
-            GetSeal: Anyone => reads.serve_seal,
-            GetSlotLists: Anyone => reads.serve_slot_lists,
             GetAssurance: Anyone => reads.serve_assurance,
 
             GetShard: Validators => reads.serve_shard,
             CopyShards: Validators => reads.serve_shard_copies,
             RepairShards: Validators => repair.serve_request,
             CheckShards: Anyone => reads.serve_shard_check,
-            CheckCertified: Anyone => reads.serve_certification_check,
-            ListMissingShards: Validators => synchronizer.serve_missing_shards,
             ConfirmHoldings: Anyone => reads.serve_holdings_check,
             ConfirmHandover: Anyone => reads.serve_handover_check,
             GetBundleShard: Anyone => reads.serve_bundle_shard,
@@ -225,7 +220,6 @@ impl Server {
 
             GetNodeStatus: Anyone => self.serve_status,
             GetNetworkTime: Anyone => floor_keeper.serve_time,
-            GetRetentionTime: Anyone => chain.serve_retention_time,
             GetCustodyStatus: Anyone => synchronizer.serve_status,
             GetRepairStatus: Anyone => synchronizer.serve_repair_status,
             CheckMayStop: Anyone => retirement.serve_may_stop,
@@ -240,8 +234,6 @@ impl Server {
             GetSchedule: Anyone => schedule.serve_schedule,
             GetScheduleRange: Anyone => schedule.serve_schedule_range,
             OfferSchedule: Anyone => schedule.handle_schedule_offer,
-            GetProposal: Anyone => schedule.serve_proposal,
-            OfferProposal: Anyone => schedule.handle_proposal,
 
             GetLotteryStatus: Anyone => tickets.serve_status,
             SubmitTicket: Validators => tickets.handle_submission,

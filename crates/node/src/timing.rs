@@ -62,7 +62,7 @@ pub const RELAY_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 /// How long background work may take to fetch one shard or package.
 pub const REPAIR_TIMEOUT: Duration = Duration::from_secs(20);
-/// The first delay after a comparison of listings or a round of seals has failed.
+/// The first delay after a comparison of listings has failed.
 pub const SYNC_RETRY_DELAY: Duration = Duration::from_millis(250);
 /// How long a peer may take to supply guarantees before another is asked for the same.
 pub const COPY_HEDGE_DELAY: Duration = Duration::from_secs(1);
@@ -71,9 +71,6 @@ pub const HANDOVER_BATCH_DURATION: Duration = Duration::from_millis(50);
 /// A third of the validators may poll all others at once, about their missing shards or expired roots.
 /// Such polls of all validators together send at most this many queries per slot.
 const POLL_QUERIES_PER_SLOT: u32 = 12_288;
-/// A third of the validators may read seals at once, so the time between a validator's queries grows
-/// with V squared: 21 ms at 1,023.
-pub const QUERY_INTERVAL_PER_PAIR: Duration = Duration::from_nanos(20);
 
 // Repair
 

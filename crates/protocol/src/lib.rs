@@ -32,7 +32,6 @@ mod refusal;
 mod schedule;
 mod segment;
 mod tenure;
-mod votes;
 
 pub use address::{AddressAnnouncement, HostPort, MAX_ANNOUNCEMENT_LEN};
 pub use assignment::{Group, shuffle};
@@ -63,7 +62,6 @@ pub use quota::{BLOCK_MS_RANGE, DEFAULT_BLOCK_MS, Quota};
 pub use receipt::{Receipt, ReceiptError, VerifiedReceipt};
 pub use record::{RecordList, Roster, RosterError, ScheduleRecord, SignedRecord, Validator};
 pub use refusal::{Reason, Refusal};
-pub use schedule::{Proposal, Schedule, ScheduleError};
+pub use schedule::{ChainSuffix, Schedule, ScheduleError, extend_chain_hash};
 pub use segment::{ProvenSegment, SegmentId, UnverifiedSegment};
 pub use tenure::{Tenure, list_tenures, list_tenures_since};
-pub use votes::{Decision, Statement, Votes};

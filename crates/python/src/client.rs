@@ -101,10 +101,7 @@ impl Client {
 
     #[getter]
     fn network(&self) -> Network {
-        let schedule = self.inner.schedule();
-        // Copied first: the client creates the confirmed copy before it adds an unconfirmed record.
-        let snapshot = Schedule::clone(schedule);
-        Network(schedule.get_confirmed_copy().map_or(snapshot, |copy| Schedule::clone(copy)))
+        Network(Schedule::clone(self.inner.schedule()))
     }
 
     fn submit_package(
@@ -270,7 +267,6 @@ impl Client {
     fn fetch_schedule(&self) -> PyResult<Call> {
         self.spawn_call(|client| async move {
             client.fetch_schedule().await?;
-            client.confirm_records(0..client.schedule().end_epoch()).await;
             Ok(Value::new(()))
         })
     }

@@ -12,13 +12,14 @@ use pyo3::{
 };
 
 use crate::{
-    follower::Cursor,
+    follower::{Cursor, LedgerCursor},
     values::{convert_receipt, convert_report},
 };
 
 import_exception!(coreguard.errors, BusyError);
 import_exception!(coreguard.errors, ClockError);
 import_exception!(coreguard.errors, ExpiredCursorError);
+import_exception!(coreguard.errors, LedgerForkError);
 import_exception!(coreguard.errors, ExpiredError);
 import_exception!(coreguard.errors, IncompleteListingError);
 import_exception!(coreguard.errors, InvalidDataError);
@@ -76,6 +77,10 @@ fn convert_error(error: &Error) -> PyErr {
             message,
             next_cursor.clone().map(|cursor| Cursor(*cursor)),
         )),
+        Error::ExpiredLedgerCursor { next_cursor, .. } => {
+            ExpiredCursorError::new_err((message, LedgerCursor((**next_cursor).clone())))
+        }
+        Error::LedgerFork { .. } => LedgerForkError::new_err(message),
         Error::Receipt(ReceiptError::UnconfirmedValidators(_)) => {
             UnconfirmedReceiptError::new_err(message + "; call Client.verify_receipt")
         }
@@ -101,6 +106,7 @@ fn is_invalid_data(error: &Error) -> bool {
         || matches!(
             error,
             Error::InvalidCursor
+                | Error::InvalidLedgerCursor
                 | Error::InvalidPackage(_)
                 | Error::NotAFile(_)
                 | Error::Receipt(_)

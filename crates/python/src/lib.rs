@@ -32,7 +32,7 @@ mod _native {
         call::Call,
         chain::{ChainSubmitter, PendingBlock},
         client::Client,
-        follower::{Cursor, Follower},
+        follower::{Cursor, Follower, LedgerCursor, LedgerFollower},
         journal::Journal,
         network::{Network, Parameters, load_secret_key, verify_receipt},
         package::{build_package, compute_file_root, is_segment_proven},

@@ -8,8 +8,9 @@
 //! 6. The ledger's time never exceeds that of every correct validator.
 //! 7. Receipts continue while the ledger is halted.
 //! 8. After the faults, blocks resume, slots close, receipts are certified and retention ends.
+//! 9. Both followers return each certified package once, also when they resume from a cursor.
 //!
-//! The random scenario checks 3 and 8 at its end, and 7 has a test of its own.
+//! The random scenario checks 3, 8 and 9 at its end, and 7 has a test of its own.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -17,10 +18,10 @@ use std::{
     time::Duration,
 };
 
-use coreguard_ledger::{Entry, EventKind, FinalBlock, Header, Height, Permission, State, Status};
+use coreguard_ledger::{Entry, EventKind, FinalBlock, Header, Height, State, Status};
 use coreguard_node::LedgerProbe;
 use coreguard_protocol::{
-    ChainView, Hash, MAX_CLOCK_SKEW, Network, Parameters, Slot, ValIndex, hex::to_hex,
+    ChainView, Hash, MAX_CLOCK_SKEW, Network, Parameters, ValIndex, hex::to_hex,
 };
 use tokio::time::Instant;
 
@@ -35,7 +36,7 @@ type Breach = (u8, String);
 /// What the processes have done with one entry.
 pub(crate) struct EntryHistory {
     holders: BTreeSet<ValIndex>,
-    /// The indices that have signed an assurance with the ledger's permission.
+    /// The indices that have assured or confirmed it.
     pub assurers: BTreeSet<ValIndex>,
     /// When its anchor slot began, and how often the clocks had stepped by then.
     anchor_time: (Instant, u32),
@@ -49,7 +50,10 @@ pub(crate) struct LedgerHistory {
     /// The state after the highest block, which this checker computes itself.
     pub state: Option<State>,
     pub entries: BTreeMap<Entry, EntryHistory>,
-    pub certified: BTreeSet<Entry>,
+    /// Each with its height and its index in that block.
+    pub certified: BTreeMap<Entry, (Height, u32)>,
+    /// The forged reports that contradict their shards, so that repair cannot replace a lost one.
+    pub unrepairable_reports: BTreeSet<Hash>,
     /// The indices that may lie or lose data. Without them, only invariant 1 is checked.
     pub faulty_indices: Option<BTreeSet<ValIndex>>,
     /// The indices that have lost a disk since a new height last became final.
@@ -60,8 +64,6 @@ pub(crate) struct LedgerHistory {
     pub clock_step_count: u32,
     /// The latest time of any correct validator's clock, and when it was read.
     latest_time: Option<(Duration, Instant)>,
-    /// Validators delete by their own clocks, which run during a halt. They then deny what they assured.
-    oldest_stored_anchor: Slot,
     /// The blocks that became final after round zero.
     pub late_block_count: u64,
 }
@@ -73,7 +75,7 @@ impl LedgerHistory {
     }
 
     pub fn is_certified(&self, report_hash: &Hash) -> bool {
-        self.certified.iter().any(|entry| entry.report_hash == *report_hash)
+        self.certified.keys().any(|entry| entry.report_hash == *report_hash)
     }
 
     /// A floor keeps any time that a clock has shown.
@@ -115,14 +117,16 @@ impl LedgerHistory {
         let transition = state
             .apply_block(&block.block)
             .map_err(|error| (1, format!("block {height}: {error}")))?;
-        require(block.certificate.is_valid(state.voters()), 1, || {
-            format!("block {height} has no quorum")
-        })?;
+        let is_signed = block.certificate.is_valid(state.voters())
+            || block.is_signed_by_authority(state.get_authority());
+        require(is_signed, 1, || format!("block {height} has no quorum"))?;
         state.commit(&transition);
         for event in transition.events.iter().filter(|event| event.kind == EventKind::Certified) {
-            require(self.certified.insert(event.entry), 4, || {
-                describe(&event.entry, "is certified twice")
-            })?;
+            require(
+                self.certified.insert(event.entry, (height, event.index)).is_none(),
+                4,
+                || describe(&event.entry, "is certified twice"),
+            )?;
             self.check_holders(network.parameters(), &event.entry)?;
         }
         if self.faulty_indices.is_some() {
@@ -150,8 +154,8 @@ impl LedgerHistory {
             return Ok(());
         };
         let is_expired = matches!(state.get_status(entry), Status::Dropped | Status::Closed)
-            && entry.anchor_slot >= state.header().retained_start.max(self.oldest_stored_anchor)
-            && !self.certified.contains(entry);
+            && entry.anchor_slot >= state.header().get_complete_start()
+            && !self.certified.contains_key(entry);
         let assurers = &self.entries[entry].assurers;
         require(
             !is_expired || assurers.union(faulty).count() < state.parameters().quorum(),
@@ -198,10 +202,7 @@ fn describe(entry: &Entry, problem: &str) -> String {
 
 impl Probe {
     fn update_history(&self, update: impl FnOnce(&mut LedgerHistory) -> Result<(), Breach>) {
-        let (mut history, parameters) =
-            (self.observer.ledger.lock(), self.observer.schedule.parameters());
-        history.oldest_stored_anchor =
-            parameters.get_oldest_retained_anchor(parameters.get_slot(self.network_clock.now()));
+        let mut history = self.observer.ledger.lock();
         if let Err((invariant, cause)) = update(&mut history) {
             // One broken invariant would be reported again for each later block.
             history.faulty_indices = None;
@@ -242,10 +243,9 @@ impl LedgerProbe for Probe {
             .insert(self.validator);
     }
 
-    fn observe_assurance(&self, entry: Entry, permission: Permission) {
+    fn observe_assurance(&self, entry: Entry) {
         self.update_history(|history| {
-            let assurers = &mut self.get_entry_history(history, entry).assurers;
-            assurers.extend((permission == Permission::Granted).then_some(self.validator));
+            self.get_entry_history(history, entry).assurers.insert(self.validator);
             history.check_assurers(&entry)
         });
     }

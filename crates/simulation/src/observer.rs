@@ -118,14 +118,6 @@ impl Observer {
         self.state.lock().assurers.get(&package.hash()).map_or(0, BTreeSet::len)
     }
 
-    /// Returns the number of validator indices that have assured `package` with the ledger's permission.
-    pub fn count_permitted_assurers(&self, package: &TestPackage) -> usize {
-        let (history, report_hash) = (self.ledger.lock(), package.report.hash().0);
-        let mut entries =
-            history.entries.iter().filter(|(entry, _)| entry.report_hash == report_hash);
-        entries.next().map_or(0, |(_, history)| history.assurers.len())
-    }
-
     /// Returns the state after the highest final block.
     pub fn get_ledger_state(&self) -> coreguard_ledger::State {
         self.ledger.lock().state.clone().expect("the first block is final")

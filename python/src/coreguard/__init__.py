@@ -1,6 +1,14 @@
 """The coreguard client: submit data, verify receipts, follow cores and fetch proven segments."""
 
-from ._native import MAX_FILE_SIZE, SEGMENT_SIZE, Cursor, Journal, Network, verify_receipt
+from ._native import (
+    MAX_FILE_SIZE,
+    SEGMENT_SIZE,
+    Cursor,
+    Journal,
+    LedgerCursor,
+    Network,
+    verify_receipt,
+)
 from .builder import build_package, load_key
 from .chain import ChainSubmitter, PendingBlock
 from .client import Client
@@ -12,6 +20,7 @@ from .errors import (
     ExpiredError,
     IncompleteListingError,
     InvalidDataError,
+    LedgerForkError,
     OutcomeUnknownError,
     Reason,
     RefusedError,
@@ -20,7 +29,7 @@ from .errors import (
     UnavailableError,
     UnconfirmedReceiptError,
 )
-from .follower import Follower
+from .follower import FinalPackage, Follower, LedgerFollower
 from .values import (
     Bundle,
     Certificate,
@@ -51,12 +60,16 @@ __all__ = [
     "Description",
     "ExpiredCursorError",
     "ExpiredError",
+    "FinalPackage",
     "Follower",
     "Guarantee",
     "Import",
     "IncompleteListingError",
     "InvalidDataError",
     "Journal",
+    "LedgerCursor",
+    "LedgerFollower",
+    "LedgerForkError",
     "ListedPackage",
     "Network",
     "OutcomeUnknownError",

@@ -32,6 +32,8 @@ __all__ = [
     "Cursor",
     "Follower",
     "Journal",
+    "LedgerCursor",
+    "LedgerFollower",
     "Network",
     "Parameters",
     "PendingBlock",
@@ -131,6 +133,28 @@ class Cursor:
 class Follower:
     def __new__(cls, client: Client, cursor: Cursor) -> Self: ...
     def advance_cursor(self) -> Call[tuple[Cursor, Guarantee | None, bool, bool]]: ...
+
+@final
+class LedgerCursor:
+    @staticmethod
+    def create(
+        network: Network, cores: Iterable[int], *, from_slot: int = 0, builder: bytes | None = None
+    ) -> LedgerCursor: ...
+    @staticmethod
+    def parse(text: str) -> LedgerCursor: ...
+    @staticmethod
+    def load(path: str | PathLike[str]) -> LedgerCursor: ...
+    @property
+    def cores(self) -> set[int]: ...
+    @property
+    def builder(self) -> bytes | None: ...
+    def __eq__(self, value: object, /) -> bool: ...
+    def __hash__(self) -> int: ...
+
+@final
+class LedgerFollower:
+    def __new__(cls, client: Client, cursor: LedgerCursor) -> Self: ...
+    def advance_cursor(self) -> Call[tuple[LedgerCursor, tuple[Guarantee, int, int] | None]]: ...
 
 @final
 class ChainSubmitter:

@@ -9,10 +9,10 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from . import _native
 from ._calls import run_call, start_runtime
-from ._native import Cursor, Journal, Network
+from ._native import Cursor, Journal, LedgerCursor, Network
 from .builder import Imports, build_package
 from .errors import CoreguardError, OutcomeUnknownError, ReportMismatchError, UnavailableError
-from .follower import Follower
+from .follower import Follower, LedgerFollower
 from .values import (
     Bundle,
     Description,
@@ -184,6 +184,10 @@ class Client:
     def follow_packages(self, cursor: Cursor) -> Follower:
         """Returns an async iterator over each certified package that `cursor` has not passed."""
         return Follower(self._client, cursor)
+
+    def follow_ledger(self, cursor: LedgerCursor) -> LedgerFollower:
+        """As `follow_packages`, in the ledger's final order and through any one validator."""
+        return LedgerFollower(self._client, cursor)
 
     async def fetch_segments(
         self, guarantee: Guarantee, indices: Sequence[int], *, from_shards: bool = False

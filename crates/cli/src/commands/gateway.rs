@@ -96,6 +96,5 @@ async fn serve_gateway(args: &Args, client: &Client) -> Result<()> {
     tokio::select! {
         never = serve_requests(listener, handle_request) => match never {},
         never = keep_connections_warm => match never {},
-        error = client.wait_for_contradiction() => Err(error.into()),
     }
 }

@@ -11,6 +11,7 @@ pub mod keys;
 pub mod list;
 pub mod network;
 pub mod node;
+pub mod proof;
 pub mod receipt;
 pub mod run;
 pub mod status;

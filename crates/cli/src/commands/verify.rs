@@ -6,13 +6,15 @@ use anyhow::{Context, Result, ensure};
 use coreguard_client::{
     Client, PackageBuilder, is_program_input, is_published_file, may_have_program_input,
 };
+use coreguard_ledger::{FinalityProof, ProofError};
 use coreguard_protocol::{
     ChainView, Package, ReceiptError, Schedule, VerifiedBundle, VerifiedGuarantee, VerifiedReceipt,
 };
 use coreguard_runtime::{Clock, SystemClock};
 
+use super::proof::describe_proof;
 use crate::{
-    inputs::{NetworkArg, load_records, read_bytes, read_receipt},
+    inputs::{MAX_RECEIPT_LEN, NetworkArg, load_records, parse_receipt, read_bytes},
     output::{Report, print_progress},
 };
 
@@ -20,7 +22,7 @@ use crate::{
 pub struct Args {
     #[command(flatten)]
     network: NetworkArg,
-    /// The receipt file
+    /// The receipt file, or a finality proof
     receipt: PathBuf,
     /// Also check that the package published this file. For the input of a PVM program, that needs
     /// --bundle or a connection to the validators
@@ -73,9 +75,9 @@ impl<'a> Verifier<'a> {
     }
 
     /// Returns the receipt, and whether a source other than itself names its validators.
-    async fn verify_receipt(&mut self) -> Result<(VerifiedReceipt, bool)> {
+    async fn verify_receipt(&mut self, contents: &[u8]) -> Result<(VerifiedReceipt, bool)> {
         let (args, path) = (self.args, self.args.receipt.display());
-        let receipt = read_receipt(&args.receipt)?;
+        let receipt = parse_receipt(&args.receipt, contents)?;
         let result = match receipt.clone().verify_with_schedule(&self.schedule) {
             _ if args.online => match self.get_client()?.verify_receipt_online(receipt).await {
                 Err(coreguard_client::Error::Receipt(error)) => Err(error),
@@ -103,6 +105,29 @@ impl<'a> Verifier<'a> {
             _ => "is not a valid receipt",
         };
         Ok((result.with_context(|| format!("{path} {verdict}"))?, true))
+    }
+
+    async fn verify_proof(&mut self, proof: FinalityProof) -> Result<Report> {
+        let (args, path) = (self.args, self.args.receipt.display());
+        ensure!(
+            args.file.is_none() && args.bundle.is_none(),
+            "--file and --bundle need a receipt, but {path} is a finality proof"
+        );
+        let describe_error = || format!("{path} is not a valid finality proof");
+        let mut verified = proof.verify(&self.schedule).with_context(describe_error)?;
+        if args.offline && !verified.are_voters_confirmed {
+            print_progress("warning: only the proof's own records name its voters");
+        } else if args.online || !verified.are_voters_confirmed {
+            let (client, epoch) = (self.get_client()?, verified.header.voter_epoch);
+            client.fetch_epoch(epoch).await.with_context(|| {
+                format!("cannot confirm the voters of {path}; without a connection, pass --records or --offline")
+            })?;
+            verified = proof.verify(client.schedule()).with_context(describe_error)?;
+            ensure!(verified.are_voters_confirmed, "{path} is not confirmed by any validator");
+        }
+        Ok(describe_proof(&proof, &verified)
+            .with("is_valid", true)
+            .with("is_authority_confirmed", verified.are_voters_confirmed))
     }
 
     /// Returns the receipt's package from `--bundle`, or else from validators if they may be asked.
@@ -137,7 +162,16 @@ pub async fn run(args: Args) -> Result<Report> {
 }
 
 async fn check_files(args: &Args, verifier: &mut Verifier<'_>) -> Result<Report> {
-    let (receipt, is_authority_confirmed) = verifier.verify_receipt().await?;
+    let contents = read_bytes(&args.receipt, MAX_RECEIPT_LEN)?;
+    match FinalityProof::from_bytes(&contents) {
+        Err(ProofError::Magic) => {}
+        proof => {
+            let describe_error =
+                || format!("{} is not a valid finality proof", args.receipt.display());
+            return verifier.verify_proof(proof.with_context(describe_error)?).await;
+        }
+    }
+    let (receipt, is_authority_confirmed) = verifier.verify_receipt(&contents).await?;
     let package = verifier.find_package(receipt.guarantee()).await?;
     if let Some(path) = &args.file
         && may_have_program_input(receipt.guarantee())

@@ -214,9 +214,12 @@ fn schedule_that_every_validator_has_lost_is_restored_from_the_records_file() {
         workspace.write_file(&format!("{index}.toml"), format_config(index) + &lines);
     }
     workspace.assert_failure("node --config 6.toml --records other.json", 1, "records file");
-    let _first = workspace.spawn_command("node --config 6.toml --records records");
-    let _others = [7, 8, 9, 10, 11]
-        .map(|index| workspace.spawn_command(&format!("node --config {index}.toml")));
+    // Without a ledger, only more than a third of the validators prove a record.
+    let _first = [6, 7, 8].map(|index| {
+        workspace.spawn_command(&format!("node --config {index}.toml --records records"))
+    });
+    let _others =
+        [9, 10, 11].map(|index| workspace.spawn_command(&format!("node --config {index}.toml")));
     let status =
         format!("status --network network.json --samples 0 --bootstrap-peer {peer} --json");
     wait_until(|| {

@@ -23,7 +23,12 @@ use clap::Parser;
 use coreguard_client::{Client, ClientConfig};
 use coreguard_protocol::{CoreIndex, Network, PeerDetails, Public, Seed, hex::parse_hex};
 
-use self::{follower::run_follower, sequencer::run_sequencer, state::State};
+use self::{
+    checkpoint::Checkpoint,
+    follower::{Chain, run_follower},
+    sequencer::run_sequencer,
+    state::State,
+};
 
 /// `programs/build` writes this file.
 const LEDGER_PROGRAM: &[u8] = include_bytes!("../../../../programs/blobs/ledger.jam");
@@ -49,6 +54,9 @@ pub struct Args {
     /// Where the checkpoint and the receipts are kept
     #[arg(long = "dir")]
     pub directory: PathBuf,
+    /// Selects the simulated transfers, so that two sequencers make different blocks
+    #[arg(long, default_value_t = 0)]
+    pub seed: u8,
     /// Stop once the ledger has this many blocks, counting earlier runs
     #[arg(long = "blocks", default_value_t = u64::MAX)]
     pub block_count: u64,
@@ -72,11 +80,13 @@ pub async fn run_with_client(args: Args, client: Client) -> Result<State> {
     fs::create_dir_all(&args.directory)?;
     let lock = fs::File::open(&args.directory)?;
     lock.try_lock().context("another process is using --dir")?;
+    let open_chain = |issuer| Chain::new(&args, &client, Checkpoint::load(&args, &client, issuer)?);
     let result = if let Some(path) = &args.key {
         let seed: Seed = fs::read_to_string(path).context("cannot read --key")?.parse()?;
-        run_sequencer(&args, &client, &seed.derive_signing_key()).await
+        let key = seed.derive_signing_key();
+        run_sequencer(&args, &client, &key, open_chain(key.public())?).await
     } else {
-        run_follower(&args, &client, args.follow.context("pass --key or --follow")?).await
+        run_follower(&args, open_chain(args.follow.context("pass --key or --follow")?)?).await
     };
     client.close().await;
     result

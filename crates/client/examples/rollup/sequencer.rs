@@ -2,6 +2,8 @@
 //!
 //! Each block has a [`Journal`], which is removed only after the checkpoint has passed the block.
 //! A restart therefore resumes the same package, and no block is lost or published twice.
+//!
+//! It builds only on final blocks, so several sequencers may run at once, as during a failover.
 
 use anyhow::{Result, ensure};
 use coreguard_client::{
@@ -12,19 +14,25 @@ use coreguard_protocol::{SEGMENT_LEN, SegmentTreeRoot, SigningKey, codec::Encode
 
 use super::{
     Args, LEDGER_PROGRAM,
-    checkpoint::{Checkpoint, encode_segments},
+    checkpoint::encode_segments,
+    follower::Chain,
     state::{SignedTransfer, State, Transfer},
 };
 
 const TRANSFERS_PER_BLOCK: u64 = 8;
 
 /// Certifies blocks until there are `args.block_count`. The builder's `key` is also the issuer's.
-pub async fn run_sequencer(args: &Args, client: &Client, key: &SigningKey) -> Result<State> {
-    let mut checkpoint = Checkpoint::load(args, client, key.public())?;
+pub async fn run_sequencer(
+    args: &Args,
+    client: &Client,
+    key: &SigningKey,
+    mut chain: Chain<'_>,
+) -> Result<State> {
     eprintln!("a follower needs --follow {}", to_hex(&key.public()));
-    while checkpoint.state.height < args.block_count {
-        let height = checkpoint.state.height;
-        let (work, state) = build_block(key, &checkpoint.state, checkpoint.state_root)?;
+    while chain.checkpoint.state.height < args.block_count {
+        let (parent, parent_root) = (&chain.checkpoint.state, chain.checkpoint.state_root);
+        let (height, (work, state)) =
+            (parent.height, build_block(key, args.seed, parent, parent_root)?);
         let journal = Journal::open(args.directory.join(format!("block-{height}.journal")))?;
         let receipt = loop {
             let options = SubmitOptions::default();
@@ -48,21 +56,24 @@ pub async fn run_sequencer(args: &Args, client: &Client, key: &SigningKey) -> Re
         );
         let receipt_path = args.directory.join(format!("block-{height}.receipt"));
         files::replace_file(&receipt_path, &receipt.to_receipt().to_bytes())?;
-        checkpoint.append_block(guarantee, state);
-        checkpoint.save(args)?;
+        chain.apply_next_block().await?;
+        if chain.checkpoint.state != state {
+            eprintln!("another sequencer's block {height} is earlier in the final order");
+        }
         journal.remove()?;
         client.wait_for_slot(guarantee.anchor_slot() + 1).await;
     }
-    Ok(checkpoint.state)
+    Ok(chain.checkpoint.state)
 }
 
 /// Returns the work of the block after `parent`, and the state that it must export.
 pub fn build_block(
     key: &SigningKey,
+    seed: u8,
     parent: &State,
     parent_root: Option<SegmentTreeRoot>,
 ) -> Result<(Work, State)> {
-    let (transfers, mut state) = (generate_transfers(key, parent), parent.clone());
+    let (transfers, mut state) = (generate_transfers(key, seed, parent), parent.clone());
     state.apply_block(&transfers);
     let count_segments = |state| encode_segments(state).len() / SEGMENT_LEN;
     let builder = PackageBuilder::pvm(LEDGER_PROGRAM.into())
@@ -80,9 +91,9 @@ pub fn build_block(
 ///
 /// A restart must repeat the same work. A sequencer that takes transfers from real users therefore
 /// saves each block's transfers before it submits them.
-fn generate_transfers(issuer_key: &SigningKey, state: &State) -> Vec<SignedTransfer> {
+fn generate_transfers(issuer_key: &SigningKey, seed: u8, state: &State) -> Vec<SignedTransfer> {
     let user_keys = Vec::from_iter((0..TRANSFERS_PER_BLOCK).map(|index| {
-        SigningKey::new([((state.height * TRANSFERS_PER_BLOCK + index) % 256) as u8; 32])
+        SigningKey::new([((state.height * TRANSFERS_PER_BLOCK + index) % 256) as u8 ^ seed; 32])
     }));
     let sender_keys = [issuer_key].into_iter().chain(&user_keys);
     let transfers = sender_keys.zip(&user_keys).enumerate().map(|(index, (key, recipient_key))| {

@@ -153,7 +153,7 @@ impl Client {
         let epochs = [certificate.epoch, certificate.epoch.saturating_add(1)];
         let lacks_epoch = epochs.iter().any(|&index| self.schedule.get_epoch(index).is_none());
         let verify = || async {
-            let schedule = self.confirm_signers(&guarantee, &certificate).await?;
+            let schedule = self.schedule.clone();
             report_update(Update::Verifying(true)).await;
             let _guard = verification_lock.lock().await;
             let (guarantee, certificate) = (guarantee.clone(), certificate.clone());

@@ -74,7 +74,7 @@ impl CoreHistory<'_> {
     }
 
     /// Returns a range that has `index`, or the empty one if `index` is the head's event count.
-    fn read_stored(&self, index: u64) -> Option<EventRange> {
+    pub(super) fn read_stored(&self, index: u64) -> Option<EventRange> {
         if index >= self.get_event_count() {
             return (index == self.get_event_count()).then(|| self.trees.get_end_range(self.core));
         }
@@ -183,7 +183,7 @@ impl CoreHistory<'_> {
         None
     }
 
-    fn find_first(&self, is_reached: impl Fn(&Event) -> bool) -> Option<u64> {
+    pub(super) fn find_first(&self, is_reached: impl Fn(&Event) -> bool) -> Option<u64> {
         Some(self.bracket_first(is_reached)).filter(Range::is_empty).map(|bounds| bounds.end)
     }
 

@@ -15,7 +15,7 @@ use super::{
 };
 use crate::{
     Ballot, Certificate, CertifiedBlock, Contribution, Message, Proposal, Round, SignedStatement,
-    Subject, Transition, VoterSignature, collector::SignatureCollector, keys::Payload,
+    Statement, Subject, Transition, VoterSignature, collector::SignatureCollector, keys::Payload,
     listing::interleave, message::MAX_FORWARDED_ENTRIES,
 };
 
@@ -42,6 +42,7 @@ struct RoundState {
     /// The candidate for the next round that gets it.
     attempt: u32,
     has_contributed: bool,
+    has_signed_common: bool,
     proposal: Option<CurrentProposal>,
     /// A quorum's prevotes.
     prevotes: Option<Certificate>,
@@ -93,7 +94,11 @@ impl Voter {
                     );
                     voter.lock = Some(lock);
                 }
-                Record::Origin(_) | Record::Snapshot(_) | Record::Final(_) | Record::Events(_) => {}
+                Record::Origin(_)
+                | Record::Snapshot(_)
+                | Record::Authority(_)
+                | Record::Final(_)
+                | Record::Events(_) => {}
             }
         }
         voter.start_round(context);
@@ -135,6 +140,21 @@ impl Voter {
             (Message::Certificate(certificate), _) => {
                 self.handle_certificate(context, sender, *certificate)
             }
+            (Message::GetSignature(statement), Some(index)) => {
+                if index == self.get_leader_index(context) {
+                    self.sign_common_statement(context, sender, &statement);
+                }
+            }
+            (Message::Signature(signature), Some(index)) => {
+                if let Some(leader) = &mut self.round.leader {
+                    leader.add_signature(context, index, signature);
+                }
+            }
+            (Message::Suspects(indices), Some(index)) => {
+                if index == self.get_leader_index(context) {
+                    context.add_suspects(&indices);
+                }
+            }
             (Message::GetEntries(hash, indices), _) => {
                 self.serve_block(context, sender, hash, Some(indices))
             }
@@ -170,7 +190,11 @@ impl Voter {
         if context.now >= self.round.deadline {
             self.handle_timeout(context, may_sign);
         }
-        [leader_time, vote_time].into_iter().flatten().fold(self.round.deadline, Duration::min)
+        let candidate_time = self.round.round_changes.get_deadline(context.now);
+        [leader_time, vote_time, candidate_time]
+            .into_iter()
+            .flatten()
+            .fold(self.round.deadline, Duration::min)
     }
 
     fn get_leader_index(&self, context: &Context) -> ValIndex {
@@ -230,6 +254,19 @@ impl Voter {
             self.get_leader_index(context),
             Message::Contribution(contribution.into()),
         );
+    }
+
+    fn sign_common_statement(&mut self, context: &mut Context, leader: Public, common: &Statement) {
+        if !std::mem::replace(&mut self.round.has_signed_common, true)
+            && self
+                .statement
+                .as_ref()
+                .is_some_and(|own| own.statement.implies(common, context.state))
+        {
+            let payload = common.to_payload(&context.state.hash());
+            let signature = context.identity.secret.sign(&payload, context.has_listed_key());
+            context.send_message(leader, Message::Signature(signature));
+        }
     }
 
     fn advance_leader(&mut self, context: &mut Context) -> Option<Duration> {
@@ -298,7 +335,7 @@ impl Voter {
             // halt the ledger if a lock were older than a correction of the clocks.
             if justified_round.is_none()
                 && prevotes.is_none()
-                && let Err(delay) = candidate.check_against_host(context)
+                && let Err(delay) = candidate.check_against_host(context, self.get_round())
             {
                 return Some(context.now + delay);
             }
@@ -337,7 +374,7 @@ impl Voter {
                 .round
                 .leader
                 .iter_mut()
-                .for_each(|leader| leader.add_vote(index, ballot, &signature));
+                .for_each(|leader| leader.add_vote(context, index, ballot, &signature));
         };
         if ballot.round != next_round {
             let sender = context.state.voters().get_validator(index);
@@ -345,7 +382,7 @@ impl Voter {
         } else if context.own_index == Some(candidate_index)
             && ballot.parent_hash == context.state.hash()
         {
-            self.round.round_changes.add_signature(index, signature);
+            self.round.round_changes.add_signature(index, signature, context.is_suspect(index));
         }
     }
 
@@ -354,7 +391,7 @@ impl Voter {
         let Some(own_index) = context.own_index else { return };
         let ballot = context
             .create_ballot(self.get_round().saturating_add(1), Subject::RoundChange(own_index));
-        if let Some(certificate) = self.round.round_changes.certify(context.state, ballot) {
+        if let Some(certificate) = context.certify_ballot(&mut self.round.round_changes, ballot) {
             let message = Message::Certificate(certificate.into());
             context.broadcast_message(message.clone());
             context.send_to_voter(own_index, message);
@@ -487,6 +524,7 @@ impl Voter {
         if let Some(index) = peers.find(|&index| is_reachable(index)) {
             context.send_to_voter(index, Message::Status(self.get_round()));
         }
+        context.forget_forger();
         self.round.deadline = context.now + ATTEMPT_INTERVAL;
     }
 }

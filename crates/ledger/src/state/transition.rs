@@ -106,16 +106,20 @@ impl State {
             return Err(BlockError::Time);
         }
         let mut overview = self.overview.clone();
-        let retained_start = overview.marks.advance(parameters, running_ms, time_ms);
+        let [retained_start, history_start] =
+            overview.marks.advance(parameters, running_ms, time_ms);
         overview.header = Header {
             height: parent.height + 1,
             parent_hash: self.hash(),
             time_ms,
             running_ms,
             retained_start: retained_start.max(parent.retained_start),
+            history_start: history_start.max(parent.history_start),
             voter_epoch: self.overview.get_next_voter_epoch(parameters),
             ..*parent
         };
+        overview.first_slot =
+            overview.first_slot.min(parameters.get_slot(Duration::from_millis(time_ms)));
         let tally = self.tally_statements(&body.statements);
         let transition = Transition { overview, changes: Changes::new(), events: Vec::new() };
         let mut draft = Draft { parent: self, transition, body };
@@ -127,7 +131,15 @@ impl State {
     }
 
     pub(crate) fn tally_statements(&self, groups: &[StatementGroup]) -> Tally {
-        Tally::new(groups, self.parameters(), self.overview.listed.len(), self.get_settled_end())
+        let statements = groups
+            .iter()
+            .map(|group| (&group.statement, group.signatures.iterate_signers().count()));
+        Tally::new(
+            statements,
+            self.parameters(),
+            self.overview.listed.len(),
+            self.get_settled_end(),
+        )
     }
 
     fn check_statement_limits(&self, groups: &[StatementGroup]) -> Result<(), BlockError> {

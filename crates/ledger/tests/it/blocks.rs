@@ -10,9 +10,8 @@ use coreguard_ledger::{
 use coreguard_protocol::{
     Hash, Public, RecordList, ScheduleRecord, Signature, Slot, ValIndex,
     codec::{self, Encode},
+    extend_chain_hash,
 };
-
-use sha2::{Digest, Sha256};
 
 use crate::fixture::{
     Fixture, SLOT_MS, commit_transition, create_block, create_entry, create_seed, extend_state,
@@ -236,12 +235,11 @@ fn snapshot_with_any_altered_byte_is_refused() {
 #[test]
 fn snapshot_with_a_huge_roster_is_refused() {
     let fixture = Fixture::new(6, 1 << 20);
-    let (bytes, base_hash) = (create_snapshot(&fixture).1.encode(), fixture.network.id());
+    let (bytes, base_hash) = (create_snapshot(&fixture).1.encode(), fixture.origin.base_hash);
     let encode_window = |records: &[ScheduleRecord]| {
         let mut chain_hash = base_hash;
         let records = Vec::from_iter(records.iter().map(|record| {
-            let record_hash: Hash = Sha256::digest(record.encode()).into();
-            chain_hash = Sha256::digest((chain_hash, record_hash).encode()).into();
+            chain_hash = extend_chain_hash(&chain_hash, &record.compute_hash());
             (record, chain_hash)
         }));
         (base_hash, records).encode()

@@ -3,7 +3,7 @@
 use std::{collections::VecDeque, ops::Range, time::Duration};
 
 use coreguard_ledger::{
-    CertifiedBlock, Envelope, MAX_LISTED_ENTRIES, Message, Recipient, Status, VoterSignature,
+    CertifiedBlock, Envelope, MAX_LISTED_ENTRIES, Message, Recipient, State, Status, VoterSignature,
 };
 use coreguard_protocol::{CoreIndex, Slot, ValIndex};
 
@@ -101,6 +101,56 @@ fn invalid_bls_vote_is_left_out_of_the_certificate() {
         assert_eq!((ballot.round, signatures.individual.len()), (0, 0));
         assert!(!is_altered || signatures.iterate_signers().all(|i| usize::from(i) != liar_index));
     }
+}
+
+/// A leader names each voter whose BLS signature has cost it pairing checks.
+#[test]
+fn invalid_bls_votes_are_checked_at_only_one_height() {
+    let mut cluster = Cluster::new(15, 1 << 20, true);
+    cluster.finalize_block(|_, _| {});
+    let mut stale_signature = None;
+    cluster.finalize_block(|_, message| {
+        if let Message::Vote(_, signature) = message {
+            stale_signature = Some(signature.clone());
+        }
+    });
+    let mut check_counts = [0; 15];
+    for _ in 0..20 {
+        let block = cluster.finalize_block(|index, message| match message {
+            Message::Vote(_, signature) if index < 4 => {
+                *signature = stale_signature.clone().unwrap()
+            }
+            Message::Contribution(contribution) if index < 4 => {
+                contribution.statement.common_signature = stale_signature.clone().unwrap();
+            }
+            Message::Suspects(indices) => {
+                indices.iter().for_each(|&index| check_counts[usize::from(index)] += 1);
+            }
+            _ => {}
+        });
+        assert_eq!(block.certificate.ballot.round, 0);
+    }
+    // A liar that leads a height signs its own certificates validly, and is then checked again.
+    let (liar_counts, other_counts) = check_counts.split_at(4);
+    assert!(liar_counts.iter().all(|count| (1..=5).contains(count)), "{check_counts:?}");
+    assert_eq!(other_counts, [0; 11]);
+}
+
+#[test]
+fn false_suspicion_halts_no_round() {
+    let mut cluster = Cluster::new(15, 1 << 20, true);
+    cluster.finalize_block(|_, _| {});
+    let head = cluster.nodes[0].read_state(State::clone);
+    for node in &mut cluster.nodes {
+        for secret in &cluster.fixture.secrets {
+            let message = Message::Suspects((0..100).collect());
+            let envelope = Envelope { position: head.header().get_position(), message };
+            node.replica.handle_message(&node.host, secret.public(), envelope);
+        }
+    }
+    let start = cluster.now;
+    (0..5).for_each(|_| assert_eq!(cluster.finalize_block(|_, _| {}).certificate.ballot.round, 0));
+    assert!(cluster.now - start <= Duration::from_secs(7), "{:?}", cluster.now - start);
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use coreguard_ledger::{Effects, Entry, Host, Origin, Record, Replica, State, View};
 use coreguard_protocol::{
-    EpochIndex, Public, RecordList, Slot, ValIndex,
+    EpochIndex, Public, RecordList, ScheduleRecord, Slot, ValIndex,
     codec::{self, Encode},
 };
 
@@ -37,6 +37,10 @@ impl Host for TestHost {
 
     fn get_records(&self, _: EpochIndex, _: usize) -> RecordList {
         RecordList::default()
+    }
+
+    fn has_other_record(&self, _: &ScheduleRecord) -> bool {
+        false
     }
 
     fn find_shard(&self, entry: &Entry) -> Option<bool> {

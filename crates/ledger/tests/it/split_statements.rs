@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use coreguard_ledger::{
-    Ballot, Body, Claim, Contribution, Entry, Envelope, Height, Message, SignedStatement, State,
-    Statement, Status, Subject,
+    Ballot, Block, Body, Claim, Contribution, Entry, Envelope, Height, Message, SignedStatement,
+    State, Statement, Status, Subject,
 };
-use coreguard_protocol::ValIndex;
+use coreguard_protocol::{ValIndex, codec::Encode};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -19,8 +19,14 @@ const QUORUM: ValIndex = 683;
 const FLOODED_CORE_COUNT: u16 = 8;
 
 /// Makes `node` lead a round, and finalizes its proposal. Each report of a flooded core has reached a
-/// random quarter of the voters, and each other report has reached all.
-fn lead_round(fixture: &Fixture, node: &mut Node, rng: &mut ChaCha8Rng) {
+/// random quarter of the voters, and each other report has reached all. The first
+/// `silent_count` voters do not sign a common statement.
+fn lead_round(
+    fixture: &Fixture,
+    node: &mut Node,
+    rng: &mut ChaCha8Rng,
+    silent_count: usize,
+) -> Block {
     let head = node.read_state(State::clone);
     let send_message = |node: &mut Node, index: usize, message| {
         let envelope = Envelope { position: head.header().get_position(), message };
@@ -28,6 +34,7 @@ fn lead_round(fixture: &Fixture, node: &mut Node, rng: &mut ChaCha8Rng) {
     };
     let ballot = Ballot { parent_hash: head.hash(), round: 1, subject: Subject::RoundChange(0) };
     send_message(node, 1, Message::Certificate(certify_ballot(ballot, QUORUM).into()));
+    let mut statements = Vec::new();
     for (index, secret) in fixture.secrets.iter().enumerate().skip(1) {
         let draw_claim = |entry: &Entry| {
             let is_held = entry.core >= FLOODED_CORE_COUNT || rng.random_bool(0.25);
@@ -38,6 +45,7 @@ fn lead_round(fixture: &Fixture, node: &mut Node, rng: &mut ChaCha8Rng) {
             lagging_cores: (0..head.parameters().core_count()).map(|_| false).collect(),
             sealed_end: 0,
         };
+        statements.push((index, statement.clone()));
         let statement = SignedStatement::new(statement, &head.hash(), secret, false);
         let contribution =
             Contribution { round: 1, statement, lock: None, entries: Vec::new(), key: None };
@@ -48,7 +56,19 @@ fn lead_round(fixture: &Fixture, node: &mut Node, rng: &mut ChaCha8Rng) {
         node.replica.advance(&node.host);
         node.replica.take_effects().messages.into_iter().map(|(_, envelope)| envelope.message)
     };
-    let hash = take_messages(node).find_map(|message| match message {
+    let mut messages = Vec::from_iter(take_messages(node));
+    if let Some(Message::GetSignature(common)) = messages.last() {
+        for (index, statement) in statements.into_iter().skip(silent_count) {
+            if statement.implies(common, &head) {
+                let secret = &fixture.secrets[index];
+                let signed = SignedStatement::new(*common.clone(), &head.hash(), secret, false);
+                send_message(node, index, Message::Signature(signed.common_signature));
+            }
+        }
+        node.host.monotonic_time += Duration::from_secs(1);
+        messages = Vec::from_iter(take_messages(node));
+    }
+    let hash = messages.into_iter().find_map(|message| match message {
         Message::Proposal(proposal) => Some(proposal.block.header.compute_hash()),
         _ => None,
     });
@@ -59,7 +79,8 @@ fn lead_round(fixture: &Fixture, node: &mut Node, rng: &mut ChaCha8Rng) {
     });
     let block = block.unwrap();
     head.apply_block(&block.block).unwrap();
-    node.replica.import_block(block).unwrap();
+    node.replica.import_block(block.clone()).unwrap();
+    block.block.clone()
 }
 
 /// Returns a leader whose head at `height` lists a flood and the returned entry.
@@ -85,7 +106,7 @@ fn every_second_block_lists_new_reports_although_statements_exceed_it() {
     let fixture = Fixture::new(1_023, 1 << 20);
     let ((mut node, _), entry) = (create_leader(&fixture, 2), create_entry(100, 200, 0));
     node.store_shard(entry);
-    lead_round(&fixture, &mut node, &mut ChaCha8Rng::seed_from_u64(0));
+    lead_round(&fixture, &mut node, &mut ChaCha8Rng::seed_from_u64(0), 1_023);
     assert_eq!(node.read_state(|state| state.get_status(&entry)), Status::Pending);
 }
 
@@ -93,11 +114,30 @@ fn every_second_block_lists_new_reports_although_statements_exceed_it() {
 fn entries_are_decided_although_a_quorum_of_statements_exceeds_a_block() {
     let (fixture, rng) = (Fixture::new(1_023, 1 << 20), &mut ChaCha8Rng::seed_from_u64(0));
     let (mut node, entry) = create_leader(&fixture, 1);
-    lead_round(&fixture, &mut node, rng);
+    lead_round(&fixture, &mut node, rng, 1_023);
     assert_eq!(node.read_state(|state| state.get_status(&entry)), Status::Pending);
-    lead_round(&fixture, &mut node, rng);
+    lead_round(&fixture, &mut node, rng, 1_023);
     let head = node.read_state(State::clone);
     assert_eq!(head.get_status(&entry), Status::Closed);
     assert_eq!(head.get_core_summary(entry.core).event_count, 1);
     assert!(head.count_pending_entries() <= 512 - 64 && head.header().closed_end > 100);
+}
+
+#[test]
+fn flood_to_different_voters_delays_no_other_core() {
+    let (fixture, rng) = (Fixture::new(1_023, 1 << 20), &mut ChaCha8Rng::seed_from_u64(0));
+    let (mut node, mut listed_entry) = create_leader(&fixture, 1);
+    for number in 1..=4 {
+        let new_entry = create_entry(100, 200, number);
+        node.store_shard(new_entry);
+        let old_count = node.read_state(State::count_pending_entries);
+        let statements = lead_round(&fixture, &mut node, rng, 2).body.statements;
+        let head = node.read_state(State::clone);
+        assert!(statements.len() <= 2 && statements[0].statement.encoded_size() < 64);
+        assert!(matches!(head.get_status(&listed_entry), Status::Certified | Status::Closed));
+        assert_eq!(head.get_status(&new_entry), Status::Pending);
+        assert!(head.count_pending_entries() <= old_count && head.header().closed_end > 100);
+        listed_entry = new_entry;
+    }
+    assert!(node.read_state(State::count_pending_entries) <= 512 - 2);
 }

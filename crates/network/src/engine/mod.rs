@@ -82,6 +82,8 @@ pub(crate) struct Engine {
     prober: Prober,
     reset_limiter: ResetLimiter,
     outsiders: BTreeSet<ConnectionKey>,
+    /// The outsiders whose connections are closed last, and when each was last named.
+    reserved_peers: BTreeMap<ed25519::Public, Instant>,
     /// The sums of the connections' accounts: of validators, then of outsiders.
     buffered_bytes: [usize; 2],
     /// The deadlines of streams that no caller holds. An entry may precede its stream's deadline.
@@ -123,6 +125,7 @@ impl Engine {
             prober: Prober::new(settings.get_local_id(), now),
             reset_limiter: ResetLimiter::default(),
             outsiders: BTreeSet::new(),
+            reserved_peers: BTreeMap::new(),
             buffered_bytes: [0; 2],
             unowned_streams: BTreeSet::new(),
             streams: SlotMap::default(),

@@ -16,7 +16,6 @@ use super::{
     Catalog,
     parents::NamedParents,
     record::{AssurableShard, build_record},
-    seals::Seals,
     verifier::{Arrival, Origin, Verdict, Verifier},
 };
 use crate::{
@@ -51,7 +50,6 @@ impl Stored {
 pub type Outcome = Result<Stored, RequestError>;
 
 struct CommitRequest {
-    origin: Origin,
     arrivals: Arrivals,
     /// Whether the request may wait for others to share its commit.
     is_deferrable: bool,
@@ -72,7 +70,6 @@ pub struct Ingest {
 impl Ingest {
     pub(super) fn start(
         catalog: Catalog,
-        seals: Arc<Seals>,
         chain: Arc<Chain>,
         load: Arc<LoadMonitor>,
         events: EventSender,
@@ -83,7 +80,6 @@ impl Ingest {
         let parents = Arc::<NamedParents>::default();
         let committer = Committer {
             catalog,
-            seals,
             chain,
             events,
             verifier: verifier.clone(),
@@ -118,7 +114,7 @@ impl Ingest {
             Arrivals::Unverified(arrivals)
         };
         let (reply, outcomes) = oneshot::channel();
-        let request = CommitRequest { origin, arrivals, is_deferrable, reply };
+        let request = CommitRequest { arrivals, is_deferrable, reply };
         // Both channels close only at shutdown.
         self.requests.send(request).await.map_err(|_| Reason::LocalFailure)?;
         outcomes.await.map_err(|_| Reason::LocalFailure)
@@ -150,7 +146,6 @@ async fn collect_requests(
 
 struct Committer {
     catalog: Catalog,
-    seals: Arc<Seals>,
     chain: Arc<Chain>,
     events: EventSender,
     verifier: Arc<Verifier>,
@@ -167,10 +162,9 @@ impl Committer {
                 return;
             }
             limiter.force_charge(Instant::now(), interval);
-            let origins = requests.iter().map(|request| request.origin).collect();
             let (arrivals, replies): (Vec<_>, Vec<_>) =
                 requests.into_iter().map(|request| (request.arrivals, request.reply)).unzip();
-            let job = run_blocking(Pool::Short, move || (self.commit(origins, arrivals), self));
+            let job = run_blocking(Pool::Short, move || (self.commit(arrivals), self));
             let outcomes;
             (outcomes, self) = load.monitor_commit(job).await;
             for (reply, outcomes) in replies.into_iter().zip(outcomes) {
@@ -181,35 +175,24 @@ impl Committer {
     }
 
     /// Returns the outcomes of each of `requests`.
-    fn commit(&self, origins: Vec<Origin>, requests: Vec<Arrivals>) -> Vec<Vec<Outcome>> {
+    fn commit(&self, requests: Vec<Arrivals>) -> Vec<Vec<Outcome>> {
         let (verdicts, mut records) = (self.verify_requests(requests), Vec::new());
-        let (sealed_end, _commit) = self.seals.begin_commit();
-        let closure = self.seals.get_closure();
-        let mut add_record = |origin, verdict: Verdict| {
+        let mut add_record = |verdict: Verdict| {
             let (guarantee, shard) = verdict?;
-            if origin == Origin::Live && guarantee.anchor_slot() < sealed_end
-                || shard.is_some() && closure.withdrawn.contains(&(&guarantee).into())
-            {
-                return Err(Reason::StaleAnchor.into());
-            }
             let shard_index = shard.as_ref().map(|shard| shard.index);
             records.push(build_record(self.chain.parameters(), &guarantee, shard));
             Ok(Stored { guarantee, shard_index })
         };
-        let mut outcomes: Vec<Vec<Outcome>> = (origins.into_iter().zip(verdicts))
-            .map(|(origin, verdicts)| {
-                verdicts.into_iter().map(|verdict| add_record(origin, verdict)).collect()
-            })
-            .collect();
+        let mut outcomes: Vec<Vec<Outcome>> =
+            verdicts.map(|verdicts| verdicts.into_iter().map(&mut add_record).collect()).collect();
         let durability = self.catalog.store.append(&records).map_err(RequestError::from);
-        // In a sealed slot, a record with a shard follows one of its guarantee.
-        let new_reports = (records.iter())
-            .filter(|record| record.shard.is_none() || record.entry.anchor_slot >= sealed_end);
-        self.seals.invalidate_digests(new_reports.map(|record| record.entry.anchor_slot));
         for outcome in outcomes.iter_mut().flatten() {
             let Ok(Stored { guarantee, shard_index }) = outcome else { continue };
             self.parents.add_child(guarantee);
-            if durability.is_ok() && shard_index.is_some() {
+            if durability.is_ok()
+                && shard_index.is_some()
+                && !self.catalog.is_unclaimed((&*guarantee).into())
+            {
                 self.chain.add_held_entry(guarantee);
             }
             match durability {
@@ -259,10 +242,7 @@ mod tests {
             for &(time_ms, is_deferrable) in arrivals {
                 sleep_until(start + Duration::from_millis(time_ms)).await;
                 let (arrivals, reply) = (Arrivals::Verified(Vec::new()), oneshot::channel().0);
-                sender
-                    .send(CommitRequest { origin: Origin::Live, arrivals, is_deferrable, reply })
-                    .await
-                    .unwrap();
+                sender.send(CommitRequest { arrivals, is_deferrable, reply }).await.unwrap();
             }
         };
         let collect = async {

@@ -263,7 +263,7 @@ impl Synchronizer {
 
     async fn keep_parent(&self, parent: PendingParent) -> Result<(), RequestError> {
         let (catalog, hash) = (self.custody.catalog.clone(), parent.hash);
-        if parent.child_anchor_slot < self.chain.get_deletable_anchor_end() {
+        if parent.child_anchor_slot < self.chain.get_retained_start() {
             return Ok(());
         }
         // A copy outlives the records of its slot by one retention period, so it serves later children.
@@ -294,7 +294,7 @@ impl Synchronizer {
             run_blocking(Pool::Short, move || catalog.find_held_guarantees(hash)).await?;
         let copy_attempt_count = (parent.rank + 1).ilog2();
         // Twice the delays between those attempts, since each may also wait for a silent holder.
-        let expiring_end = self.get_oldest_anchor().saturating_add(2 << copy_attempt_count);
+        let expiring_end = self.chain.get_retained_start().saturating_add(2 << copy_attempt_count);
         let is_expiring = guarantees.iter().any(|each| each.anchor_slot() < expiring_end);
         let options = FetchOptions {
             source: Source::Any,

@@ -58,7 +58,7 @@ impl Assurer {
     /// Stores a guarantee and this validator's shard of it, and returns the assurance.
     pub async fn assure(&self, arrival: Arrival) -> Result<Assurance, RequestError> {
         let stored = self.custody.ingest.store(Origin::Live, arrival).await?;
-        Ok(self.signer.sign_assurance(&stored.into_assurable().ok_or(Reason::BadShard)?)?)
+        Ok(self.signer.sign_assurance(&stored.into_assurable().ok_or(Reason::BadShard)?).await?)
     }
 
     /// Serves CE 204.
@@ -153,11 +153,13 @@ impl Assurer {
         if outcomes.iter().any(is_disk_full) {
             return Err(Reason::DiskFull.into());
         }
-        let assurances = outcomes.into_iter().filter_map(|outcome| {
-            let shard = outcome.ok()?.into_assurable()?;
-            Some((shard.guarantee().report_hash(), self.signer.sign_assurance(&shard).ok()?))
-        });
-        Ok(assurances.collect())
+        let mut assurances = Vec::new();
+        for shard in outcomes.into_iter().filter_map(|outcome| outcome.ok()?.into_assurable()) {
+            if let Ok(assurance) = self.signer.sign_assurance(&shard).await {
+                assurances.push((shard.guarantee().report_hash(), assurance));
+            }
+        }
+        Ok(assurances)
     }
 }
 

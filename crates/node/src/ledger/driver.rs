@@ -8,8 +8,9 @@ use std::{
 
 use bytes::Bytes;
 use coreguard_ledger::{
-    BlockError, Effects, FinalBlock, Host, MAX_REQUEST_LEN, Message, Recipient, Record, Replica,
-    Request, Snapshot, State, Update, VoterSecret,
+    AuthorityUpdate, BlockError, CertifiedBlock, Effects, FinalBlock, Header, Host,
+    MAX_REQUEST_LEN, Message, Recipient, Record, Replica, Request, State, Update, VoterLock,
+    VoterSecret,
 };
 use coreguard_network::{PeerDetails, TrafficClass};
 use coreguard_protocol::{ChainView, Public, Validator, codec, messages::kind};
@@ -45,7 +46,9 @@ pub enum Command {
     /// An encoded [`Request::Deliver`] from a validator. The sender is dropped once it is handled.
     Deliver(Public, Bytes, oneshot::Sender<()>),
     Import(Update, oneshot::Sender<Result<(), BlockError>>),
-    CreateSnapshot(oneshot::Sender<Option<Snapshot>>),
+    CreateSnapshot(oneshot::Sender<Option<Update>>),
+    GetLock(oneshot::Sender<VoterLock>),
+    PrepareAuthorityUpdate(Vec<Arc<CertifiedBlock>>, oneshot::Sender<Option<AuthorityUpdate>>),
     /// Something that the replica reads has changed.
     Wake,
 }
@@ -113,6 +116,10 @@ impl Driver {
         let uses_bls_key = chain.ledger_probe.as_ref().is_none_or(|probe| probe.uses_bls_key());
         let replica =
             Replica::new(network, secret, uses_bls_key, random_seed, chain.ledger.clone(), records);
+        // Such a log is of a ledger with other rules, whose events must not count.
+        if !items.is_empty() && ledger.read_state(|_| ()).is_none() {
+            events.discard_events();
+        }
         // Only one call succeeds.
         let _ = ledger.events.set(events.clone());
         Ok(Self { ledger, replica, is_log_behind, log, events })
@@ -125,6 +132,14 @@ impl Driver {
         let effects = self.replica.take_effects();
         // A checkpoint discards the blocks, and so must already find their events.
         self.store_events(&effects.blocks);
+        if effects.needs_checkpoint {
+            self.ledger.gap_signal.notify_one();
+        }
+        for FinalBlock { block, .. } in &effects.blocks {
+            // After a gap or a contradiction, the chain fetches the records from peers.
+            let _ =
+                self.ledger.handles.peers.chain.schedule.extend(block.block.body.records.clone());
+        }
         (effects, next_time)
     }
 
@@ -143,6 +158,11 @@ impl Driver {
     fn publish_effects(&self, Effects { mut messages, sync_peers, blocks, .. }: Effects) {
         let ledger = &self.ledger;
         ledger.round.store(self.replica.get_round(), Ordering::Relaxed);
+        if ledger.has_unpublished_head()
+            && let Some(head) = self.replica.get_certified_header()
+        {
+            ledger.publish_head(head);
+        }
         if self.is_log_behind {
             messages.retain(|(_, envelope)| matches!(envelope.message, Message::Status(_)));
         } else if *ledger.durable_position.borrow() != self.replica.get_position() {
@@ -159,6 +179,11 @@ impl Driver {
                 probe.observe_block(&block);
             }
             let mut recent_blocks = ledger.recent_blocks.lock();
+            // Only an `AuthorityUpdate` proves such a block.
+            if block.block.is_authority_block() {
+                recent_blocks.clear();
+                continue;
+            }
             let parent_hash = block.block.block.header.parent_hash;
             if recent_blocks
                 .back()
@@ -186,12 +211,23 @@ impl Driver {
                 }
             }
             Command::Import(update, reply) => _ = reply.send(self.import_update(update)),
-            Command::CreateSnapshot(reply) => _ = reply.send(self.replica.create_snapshot()),
+            Command::CreateSnapshot(reply) => _ = reply.send(self.replica.create_state_update()),
+            Command::GetLock(reply) => _ = reply.send(self.replica.get_lock()),
+            Command::PrepareAuthorityUpdate(blocks, reply) => {
+                _ = reply.send(self.replica.prepare_authority_update(blocks));
+            }
             Command::Wake => {}
         }
     }
 
     fn import_update(&mut self, update: Update) -> Result<(), BlockError> {
+        // A state needs the final records. One of another branch could otherwise change them.
+        let get_roster = |header: &Header| {
+            let schedule = &self.ledger.handles.peers.chain.schedule;
+            let epoch =
+                schedule.get_epoch(header.voter_epoch).filter(|_| header.has_records_of(schedule));
+            Ok(epoch.ok_or(BlockError::UnknownVoters)?.roster().clone())
+        };
         match update {
             Update::Blocks(blocks) => {
                 // The rounds may have advanced the head since the request.
@@ -201,9 +237,12 @@ impl Driver {
                 later.try_for_each(|block| self.replica.import_block(block))
             }
             Update::Snapshot(snapshot) => {
-                let epoch = self.ledger.handles.peers.chain.get_epoch(snapshot.header.voter_epoch);
-                let roster = epoch.ok_or(BlockError::UnknownVoters)?.roster().clone();
+                let roster = get_roster(&snapshot.header)?;
                 self.replica.import_snapshot(*snapshot, roster)
+            }
+            Update::Authority(update) => {
+                let roster = get_roster(&update.snapshot.header)?;
+                self.replica.import_authority_update(update, roster)
             }
         }
     }

@@ -52,7 +52,7 @@ impl Ledger {
 
     /// Returns the previous holder of the index in this key's latest term, or `Some(None)` if no retained
     /// slot has one. Returns `None` if the key has no term up to the next epoch.
-    fn find_predecessor(&self) -> Option<Option<Tenure>> {
+    pub(super) fn find_predecessor(&self) -> Option<Option<Tenure>> {
         let chain = &*self.handles.peers.chain;
         let parameters = chain.parameters();
         let (head_slot, retained_start) =
@@ -74,6 +74,12 @@ impl Ledger {
                 .into_iter()
                 .nth(1),
         )
+    }
+
+    /// Returns whether `predecessor` is lost or released, so that nothing waits for it.
+    pub(super) fn is_dispensable(&self, predecessor: &Tenure) -> bool {
+        self.handles.settings.lost_predecessor == Some(predecessor.holder.ed25519)
+            || self.handles.custody.is_released(predecessor)
     }
 
     async fn load_loss(&self) -> Result<(), RequestError> {
@@ -154,8 +160,7 @@ impl Ledger {
     async fn fetch_inherited(&self, predecessor: &Tenure) -> Result<Inherited, RequestError> {
         let (holder, term_start) = (&predecessor.holder, predecessor.end_slot);
         // Without its predecessor's entries, this index counts as a lost disk.
-        let is_dispensable = self.handles.settings.lost_predecessor == Some(holder.ed25519)
-            || self.handles.custody.is_released(predecessor);
+        let is_dispensable = self.is_dispensable(predecessor);
         let is_due = self.read_state(|state| state.get_settled_end() >= term_start) == Some(true);
         let entries = match is_due {
             true => {

@@ -4,10 +4,12 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use coreguard_ledger::{MAX_REPLY_LEN, Position, Request, Update};
 use coreguard_network::PeerDetails;
-use coreguard_protocol::{ChainView, Public, Reason, Validator, messages::MAX_SMALL_MESSAGE_LEN};
+use coreguard_protocol::{
+    ChainView, Public, Reason, Slot, Tenure, Validator, messages::MAX_SMALL_MESSAGE_LEN,
+};
 use futures::{StreamExt, future::join4, stream};
 use rand::seq::{IteratorRandom, SliceRandom};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{Command, Ledger};
 use crate::request::RequestError;
@@ -80,6 +82,12 @@ impl Ledger {
         let (position, hash) = head.unwrap_or_default();
         let update: Update =
             self.query_peer(peer, &Request::GetUpdate(position, hash), MAX_REPLY_LEN).await?;
+        if let Update::Snapshot(snapshot) = &update {
+            self.handles.peers.chain.note_claim(peer, snapshot.header.schedule_end_epoch);
+        }
+        if let Update::Authority(update) = &update {
+            self.confirm_halt(update).await?;
+        }
         self.run_command(|reply| Command::Import(update, reply)).await?.map_err(|error| {
             tracing::debug!(peer = %peer.id, %error, "a peer sent an invalid block or snapshot");
             Reason::Malformed.into()
@@ -118,7 +126,7 @@ impl Ledger {
             drop(replies);
 
             let reached_count = count_reached(&claims);
-            if reached_count >= parameters.quorum() {
+            if reached_count >= parameters.quorum() && self.check_predecessor_head(slot).await {
                 let deadline = *deadline.get_or_insert(Instant::now() + MINORITY_WAIT);
                 let mut holdings = self.get_view().holdings.lock();
                 if (reached_count == claims.len() || Instant::now() >= deadline)
@@ -133,17 +141,45 @@ impl Ledger {
             let ahead = Vec::from_iter(
                 claims.iter().filter(|(_, claim)| **claim > position).map(|(key, _)| *key),
             );
-            // A peer can lose the head that it has claimed, so it is asked again.
-            claims.retain(|_, claim| *claim <= position);
-            if !ahead.is_empty() {
+            // A peer can lose the head that it has claimed, so one at a time is asked again.
+            if let Some(key) = ahead.iter().choose(&mut rng) {
+                claims.remove(key);
                 self.request_sync(ahead);
             }
             sleep(POLL_RETRY_DELAY).await;
         }
     }
 
+    /// Returns false while this validator has no block, and its predecessor may have one. A quorum of
+    /// successors on empty disks would otherwise start a second ledger, without the retained packages.
+    async fn check_predecessor_head(&self, slot: Slot) -> bool {
+        if self.get_position().height > 0 {
+            return true;
+        }
+        let (chain, catalog) = (&self.handles.peers.chain, &self.handles.custody.catalog);
+        // A successor with shards of that term has taken them over, in an earlier release.
+        let is_awaited = |predecessor: &Tenure| {
+            let settled_end = chain.parameters().get_settled_anchor_end(predecessor.end_slot);
+            predecessor.end_slot <= slot
+                && !self.is_dispensable(predecessor)
+                && catalog.get_first_stored_anchor().is_none_or(|anchor| anchor >= settled_end)
+        };
+        let Some(predecessor) = self.find_predecessor().flatten().filter(is_awaited) else {
+            return self.read_state(|_| ()).is_some();
+        };
+        let peer = predecessor.holder.to_peer();
+        // Other validators may supply a block meanwhile.
+        let claim = timeout(MINORITY_WAIT, self.poll_head(peer.clone())).await.ok().flatten();
+        if claim.is_some_and(|(_, position)| position.height > 0)
+            && let Err(error) = self.fetch_update(&peer).await
+        {
+            tracing::debug!(%error, "cannot fetch the predecessor's head");
+        }
+        claim.is_some_and(|(_, position)| position <= self.get_position())
+    }
+
     /// A validator of release 0.3.0 has no head.
-    async fn poll_head(&self, peer: PeerDetails) -> Option<(Public, Position)> {
+    pub(super) async fn poll_head(&self, peer: PeerDetails) -> Option<(Public, Position)> {
         match self.query_peer(&peer, &Request::GetHead, MAX_SMALL_MESSAGE_LEN).await {
             Err(RequestError(refusal)) if refusal.reason == Reason::Unsupported => {
                 Some(Position::default())

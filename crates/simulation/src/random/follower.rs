@@ -1,8 +1,13 @@
 //! A follower that stays up for the whole run.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use coreguard_client::{Client, Cursor, Error, PackageFilter};
+use coreguard_ledger::Entry;
 use coreguard_protocol::{ChainView, Slot, WorkReportHash};
 use coreguard_runtime::Clock;
 use parking_lot::Mutex;
@@ -55,10 +60,20 @@ impl Follower {
 
     /// Requires that every retained, certified package is returned, and returns the number so far.
     pub async fn check_complete(&self, cluster: &Cluster, workload: &Workload) -> usize {
+        // A follower omits the false ones of several reports with one package hash.
+        let mut certified = BTreeMap::<_, Vec<Entry>>::new();
+        for &entry in cluster.observer.ledger.lock().certified.keys() {
+            certified.entry(entry.package_hash).or_default().push(entry);
+        }
+        certified.retain(|_, entries| entries.len() == 1);
         let list_skipped = |cluster: &Cluster| {
             let (packages, state) = (workload.list_retained(cluster, 0), self.state.lock());
-            let reports = packages.into_iter().map(|package| package.report.hash());
-            Vec::from_iter(reports.filter(|report| !state.returned.contains(report)))
+            let oldest_anchor = cluster.parameters().get_oldest_retained_anchor(cluster.get_slot());
+            let entries =
+                certified.values().flatten().filter(|entry| entry.anchor_slot >= oldest_anchor);
+            let reports = (packages.into_iter().map(|package| package.report.hash()))
+                .chain(entries.map(|entry| entry.report_hash.into()));
+            BTreeSet::from_iter(reports.filter(|report| !state.returned.contains(report)))
         };
         if !cluster.wait_until(MAX_DELAY_SLOTS, |cluster| list_skipped(cluster).is_empty()).await {
             for report in list_skipped(cluster) {

@@ -20,7 +20,7 @@ fn have_all_heads(cluster: &Cluster, condition: impl Fn(Header) -> bool) -> bool
     })
 }
 
-/// Returns the entries that a quorum has assured with the ledger's permission, and that are retained
+/// Returns the entries that a quorum has assured, and that are retained
 /// but not certified.
 fn list_uncertified_receipts(cluster: &Cluster) -> Vec<Entry> {
     let (history, parameters) = (cluster.observer.ledger.lock(), cluster.parameters());
@@ -28,7 +28,8 @@ fn list_uncertified_receipts(cluster: &Cluster) -> Vec<Entry> {
     let uncertified = history.entries.iter().filter(|(entry, assured)| {
         assured.assurers.len() >= parameters.quorum()
             && entry.anchor_slot >= oldest_anchor
-            && !history.certified.contains(entry)
+            && !history.unrepairable_reports.contains(&entry.report_hash)
+            && !history.certified.contains_key(entry)
     });
     uncertified.map(|(entry, _)| *entry).collect()
 }
@@ -64,6 +65,14 @@ pub async fn check_ledger_recovery(
     {
         report(8, format!("receipts are not certified: {:?}", list_uncertified_receipts(cluster)));
     }
+    for package in workload.list_retained(cluster, 0) {
+        if !cluster.observer.is_certified(&package) {
+            report(
+                8,
+                format!("package {} has a receipt, but is not certified", to_hex(&package.hash())),
+            );
+        }
+    }
     if awaits_retention && parameters.retention_slots <= MAX_AWAITED_RETENTION_SLOTS {
         // Halts and jumps delay the end of retention for one retention period.
         let max_slots = 2 * parameters.get_expiry_slot(0) + MAX_RECOVERY_SLOTS;
@@ -86,7 +95,7 @@ pub async fn check_ledger_recovery(
     }
     let height = history.state.as_ref().map_or(0, |state| state.header().height);
     let uncertified_count =
-        history.entries.keys().filter(|entry| !history.certified.contains(entry)).count();
+        history.entries.keys().filter(|entry| !history.certified.contains_key(entry)).count();
     workload.counters.extend([
         ("ledger blocks", height),
         ("ledger blocks after a round change", history.late_block_count),

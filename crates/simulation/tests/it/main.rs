@@ -1,5 +1,7 @@
 //! The node's behaviour, seen from outside. All tests but `threads` run in virtual time.
 
+#![recursion_limit = "256"]
+
 mod addresses;
 mod audits;
 mod authority;
@@ -9,9 +11,9 @@ mod bundles;
 mod chains;
 mod clock_errors;
 mod cpu_order;
+mod denials;
 mod early_shards;
 mod ended_schedule;
-mod exclusions;
 mod failover;
 mod false_assurances;
 mod false_listings;
@@ -19,7 +21,9 @@ mod false_lookups;
 mod false_mappings;
 mod faulty_third;
 mod final_answers;
+mod final_order;
 mod follow;
+mod follow_decisions;
 mod guaranteed_parents;
 mod guarantors;
 mod handover;
@@ -29,6 +33,9 @@ mod large_faults;
 mod late_guarantees;
 mod ledger;
 mod ledger_events;
+mod ledger_halts;
+mod ledger_reads;
+mod ledger_recovery;
 mod outcomes;
 mod overload;
 mod parents_in_flight;
@@ -62,5 +69,5 @@ mod sync;
 mod takeovers;
 mod threads;
 mod tickets;
+mod uncertified;
 mod upgrades;
-mod withdrawal;

@@ -135,9 +135,8 @@ fn package_expires_only_once_a_quorum_has_excluded_it() {
     });
 }
 
-/// Without the builder's request, these validators close slots every 3 to 9 slots.
 #[test]
-fn waiting_builder_has_its_slot_closed_early() {
+fn package_expires_within_three_slots_of_its_settled_slot() {
     run_with(ClusterConfig::new(1, 96), async |cluster| {
         let (package, client) = (prepare_small(cluster, 0), cluster.create_client());
         let settled_slot = cluster.parameters().get_settled_slot(package.signed.anchor_slot);
@@ -212,7 +211,7 @@ fn full_disks_are_named_as_the_cause() {
         fill_disks(cluster, cluster.list_hosts());
         let package = prepare_small(cluster, 0);
         assert_failure(submit(cluster, &package.signed).await, UNKNOWN, "disk is full");
-        // An exclusion binds a validator only once it is on its disk.
+        // These disks also refuse votes, so the ledger is halted.
         cluster.hosts.iter().for_each(|host| host.disk.set_fault(None));
         assert_failure(submit(cluster, &package.signed).await, EXPIRED, "");
     });

@@ -157,9 +157,9 @@ fn section_that_was_lost_with_a_part_of_the_index_is_refilled_after_the_rebuild(
     run(async |cluster| {
         let packages = lose_two_runs(cluster).await;
         cluster.get_host(0).disk.remove(&list_files(cluster, 0, "/sections/")[0]).unwrap();
-        // Without these lists, host 0 can close new slots, but cannot refill old ones.
+        // Without guarantees, host 0 follows the ledger, but cannot refill old slots.
         cluster.get_host(0).behavior.lock().rewrite = Some(Box::new(|context, message| {
-            (context.kind != kind::GET_SLOT_LISTS || !context.is_initiator).then_some(message)
+            (context.kind != kind::FIND_GUARANTEES || !context.is_initiator).then_some(message)
         }));
         cluster.restart([0]).await;
         assert!(!cluster.wait_until(20, is_complete).await);

@@ -20,7 +20,7 @@ use crate::{
 /// Blocks need a quorum, so a few validators' histories show what all have.
 const WATCHED_NODE_COUNT: usize = 8;
 /// How long a run waits for its last certifications: a pending entry is listed every 16 blocks.
-const MAX_WAIT_BLOCKS: u32 = 40;
+pub const MAX_WAIT_BLOCKS: u32 = 40;
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// The first eight bytes of a package hash.

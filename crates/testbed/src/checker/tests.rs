@@ -87,6 +87,15 @@ fn bounds_count_a_missing_receipt_as_infinite_latency() {
 }
 
 #[test]
+fn finality_counts_each_package_with_a_receipt() {
+    let mut summaries = create_summaries("slots = [0, 10]\nfinal_p99_ms = 3000");
+    summaries[0].packages[1..].iter_mut().for_each(|package| package.followed_ms = Some(2_500.0));
+    assert_eq!(evaluate_check(&summaries, "final_p99_ms"), (false, Some(f64::INFINITY)));
+    summaries[0].packages[0].receipt_ms = None;
+    assert_eq!(evaluate_check(&summaries, "final_p99_ms"), (true, Some(2_500.0)));
+}
+
+#[test]
 fn deadline_includes_refine_and_ineligible_packages() {
     let mut summaries =
         create_summaries("slots = [0, 10]\ndeadline_ms = 300\noffered_in_deadline_min = 0.95");

@@ -10,12 +10,11 @@ use coreguard_network::{Incoming, PeerId, TrafficClass};
 use coreguard_protocol::{
     AddressAnnouncement, Assurance, ChainView, Reason, Refusal, ValIndex, VerifiedGuarantee,
     WorkReportHash,
-    codec::{decode, decode_sequence, encode, encode_sequence},
+    codec::{decode, decode_sequence, encode},
     messages::{
         CustodyStatus, GuaranteeKey, GuaranteeLookup, ListPosition, ListResponse, NetworkTime,
-        NodeStatus, PackageRequest, ProcessInfo, RepairStatus, Seal, SealBounds, SealRequest,
-        SegmentShardsRequest, SegmentsRequest, ShardRequest, SlotListsRequest,
-        compute_slot_digests, kind,
+        NodeStatus, PackageRequest, ProcessInfo, RepairStatus, SegmentShardsRequest,
+        SegmentsRequest, ShardRequest, kind,
     },
 };
 use tokio::time::{Instant, sleep};
@@ -176,26 +175,12 @@ impl StandIns {
                 let time_ms = get_timestamp() / 1_000;
                 vec![encode(&NetworkTime { time_ms, floor_ms: time_ms })]
             }
-            kind::GET_RETENTION_TIME => vec![encode(&Some(get_timestamp() / 1_000))],
             kind::GET_PROCESS_INFO => {
                 vec![encode(&ProcessInfo { uptime_ms: 0, version: "stand-in".into() })]
             }
             kind::LIST_DISCONNECTED_PEERS => vec![encode(&Vec::<ValIndex>::new())],
             // A client asks after an unanswered dial. No validator of a run announces an address.
             kind::EXCHANGE_ADDRESSES => vec![encode(&Vec::<AddressAnnouncement>::new())],
-            kind::GET_SEAL => {
-                let request: SealRequest = decode(message)?;
-                let current_slot = self.layout.timebase.get_network_slot(get_timestamp());
-                let end = self.layout.schedule.parameters().get_settled_anchor_end(current_slot);
-                let bounds = SealBounds { current_slot, sealed_end: end, closed_end: end };
-                let digests = compute_slot_digests(&self.ledger.read().build_lists(&request.scope));
-                vec![encode(&Seal::new(&request, bounds, digests))]
-            }
-            kind::GET_SLOT_LISTS => {
-                let request: SlotListsRequest = decode(message)?;
-                let lists = self.ledger.read().build_lists(&request.get_scope());
-                vec![encode_sequence(request.select_lists(lists))]
-            }
             kind::LIST_GUARANTEES => {
                 let entries = self.ledger.read().list_positions(decode(message)?);
                 vec![encode(&ListResponse { is_synced: true, entries })]

@@ -12,7 +12,7 @@ use std::{
     sync::Arc,
 };
 
-use coreguard_ledger::{Entry, EventKind, FinalBlock, Permission};
+use coreguard_ledger::{Entry, EventKind, FinalBlock};
 use coreguard_network::MessageContext;
 use coreguard_node::LedgerProbe;
 use coreguard_protocol::{
@@ -82,7 +82,7 @@ impl LedgerProbe for Recorder {
 
     fn observe_shard(&self, _: Entry) {}
 
-    fn observe_assurance(&self, _: Entry, _: Permission) {}
+    fn observe_assurance(&self, _: Entry) {}
 }
 
 impl Recorder {

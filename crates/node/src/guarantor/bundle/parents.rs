@@ -123,7 +123,7 @@ impl BundleTransfer {
     }
 
     fn is_retained(&self, guarantee: &VerifiedGuarantee) -> bool {
-        !guarantee.is_expired(self.chain.parameters(), self.chain.get_current_slot())
+        guarantee.anchor_slot() >= self.chain.get_retained_start()
     }
 }
 

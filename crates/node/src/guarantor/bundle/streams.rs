@@ -27,6 +27,7 @@ impl Guarantor {
     ) -> Result<(), RequestError> {
         let (core, package, mappings) = receive_submission_header(request).await?;
         let job = self.admit(core, package, Origin::Builder).await?;
+        self.bundles.endpoint.reserve_connection(request.peer);
         let Request { peer, kind, sender, receiver, transfer, .. } = request;
         let extrinsics = Mutex::new(None);
         let upload =

@@ -1,0 +1,78 @@
+//! Finds one statement that a quorum can sign although their own statements all differ.
+//!
+//! Guarantors cause that by sending each report to other voters. A quorum's own statements then need
+//! single signatures, which delay the block or exceed it. A weaker statement is always safe to sign.
+
+use std::collections::BTreeSet;
+
+use itertools::Itertools;
+
+use crate::{Claim, State, Statement, statement::Tally};
+
+/// With undecided new entries on more cores, the cause is not a flood, and single signatures decide more.
+const MAX_DEFERRED_CORE_COUNT: usize = 8;
+/// One in this many of the voters beyond a quorum may fail to sign.
+const RESERVE_DIVISOR: usize = 8;
+
+/// One claim or one core's seal, with the indices of the statements that do not make it.
+struct Part {
+    core: usize,
+    /// The index of the listed entry, unless it is the seal.
+    entry_index: Option<usize>,
+    dissenters: Vec<usize>,
+}
+
+/// Returns a statement that a quorum of `statements` implies, each of which has its voter count. It
+/// favours the cores on which voters agree most. Returns `None` if it would delay too many cores.
+pub(crate) fn find_common_statement(
+    state: &State,
+    statements: &[(&Statement, usize)],
+) -> Option<Statement> {
+    let (listed, parameters) = (state.get_listed_entries(), state.parameters());
+    let core_count = usize::from(parameters.core_count());
+    let tally =
+        Tally::new(statements.iter().copied(), parameters, listed.len(), state.get_settled_end());
+    let claim_parts =
+        listed.iter().enumerate().map(|(index, entry)| (entry.core.into(), Some(index)));
+    let mut parts = Vec::from_iter(
+        (claim_parts.chain((0..core_count).map(|core| (core, None))))
+            .map(|(core, entry_index)| Part { core, entry_index, dissenters: Vec::new() }),
+    );
+    let mut core_dissent_counts = vec![0; core_count];
+    for (index, (statement, voter_count)) in statements.iter().enumerate() {
+        let claims = statement.claims.iterate_values().zip(&tally.claims);
+        let dissents = (claims
+            .map(|(claim, &decision)| decision != Claim::Unknown && claim != decision))
+        .chain(statement.lagging_cores.iterate_values());
+        for (part, _) in parts.iter_mut().zip(dissents).filter(|(_, is_dissent)| *is_dissent) {
+            part.dissenters.push(index);
+            core_dissent_counts[part.core] += voter_count;
+        }
+    }
+    parts.sort_by_key(|part| (core_dissent_counts[part.core], part.dissenters.len()));
+
+    let mut support_counts = Vec::from_iter(statements.iter().map(|&(_, count)| count));
+    let surplus = support_counts.iter().sum::<usize>().checked_sub(parameters.quorum())?;
+    let mut spare_count = surplus - surplus.div_ceil(RESERVE_DIVISOR);
+    let (mut claims, mut lagging_cores) = (tally.claims, vec![false; core_count]);
+    let mut deferred_cores = BTreeSet::new();
+    for Part { core, entry_index, dissenters } in parts {
+        let lost_count: usize = dissenters.iter().map(|&index| support_counts[index]).sum();
+        if lost_count <= spare_count {
+            spare_count -= lost_count;
+            dissenters.into_iter().for_each(|index| support_counts[index] = 0);
+        } else if let Some(index) = entry_index {
+            claims[index] = Claim::Unknown;
+            deferred_cores.extend(state.is_newly_listed(&listed[index]).then_some(core));
+        } else {
+            lagging_cores[core] = true;
+        }
+    }
+    let supporters = support_counts.iter().positions(|&count| count > 0).map(|i| statements[i].0);
+    let lagging = supporters.filter(|each| each.lagging_cores.iterate_values().contains(&true));
+    (deferred_cores.len() <= MAX_DEFERRED_CORE_COUNT).then(|| Statement {
+        claims: claims.into_iter().collect(),
+        lagging_cores: lagging_cores.into_iter().collect(),
+        sealed_end: lagging.map(|each| each.sealed_end).min().unwrap_or(state.get_settled_end()),
+    })
+}

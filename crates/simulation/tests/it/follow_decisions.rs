@@ -1,0 +1,246 @@
+//! Followers and listings while the ledger has not decided a package, is halted or has not started.
+
+#![allow(clippy::unwrap_used, reason = "a panic fails the test")]
+
+use std::{collections::BTreeSet, slice, sync::Arc, time::Duration};
+
+use coreguard_client::{Cursor, Error, Follower, SubmitOptions};
+use coreguard_coding::hash_many;
+use coreguard_protocol::{
+    ChainView, Slot, WorkPackageHash, codec,
+    hex::to_hex,
+    messages::{GuaranteeKey, ListPosition, kind},
+};
+use coreguard_simulation::{Cluster, ClusterConfig, TestPackage, get_peer};
+use tokio::time::timeout;
+
+use crate::{
+    follow::{collect_hashes, create_cursor, resume_from, sort_hashes},
+    support::*,
+};
+
+fn create_config(retention_slots: Slot) -> ClusterConfig {
+    let mut config = ClusterConfig::new(1, 6);
+    config.parameters.retention_slots = retention_slots;
+    config
+}
+
+fn start_follower(cluster: &mut Cluster) -> Follower {
+    resume_from(cluster, &create_cursor(cluster, None))
+}
+
+/// Returns a package whose slot has closed while only its running guarantors have their shards. The
+/// others get none until [`end_faults`].
+async fn create_pending_package(cluster: &mut Cluster) -> Arc<TestPackage> {
+    const SHARD_LEN: usize = 50_000;
+    let work = build_work(cluster, 2 * SHARD_LEN);
+    let package = cluster.prepare(0, work);
+    let mut lacking_hosts = list_non_guarantors(cluster, 0);
+    lacking_hosts
+        .extend(cluster.list_hosts().filter(|h| !cluster.list_running_hosts().contains(h)));
+    for host in &cluster.hosts {
+        let peers = Vec::from_iter(lacking_hosts.iter().map(|&host| get_peer(host).id));
+        host.behavior.lock().rewrite = Some(Box::new(move |context, message| {
+            let is_shard = context.kind != kind::LEDGER && message.len() >= SHARD_LEN / 5;
+            (!is_shard || !peers.contains(&context.peer)).then_some(message)
+        }));
+    }
+    let options = SubmitOptions { timeout: Duration::from_secs(6), ..Default::default() };
+    cluster.create_client().submit(&package.signed, options).await.unwrap_err();
+    cluster.wait_slots(24).await;
+    package
+}
+
+fn end_faults(cluster: &Cluster) {
+    cluster.hosts.iter().for_each(|host| host.behavior.lock().rewrite = None);
+}
+
+async fn list_packages(cluster: &mut Cluster) -> Vec<(WorkPackageHash, Option<bool>)> {
+    let client = cluster.create_client();
+    let listed = client.list_guarantees(0, 0..Slot::MAX).await.unwrap();
+    let results = client.check_certified(&listed).await.unwrap();
+    listed.iter().map(|guarantee| guarantee.package_hash()).zip(results).collect()
+}
+
+/// Returns the cursor that continues after the error with which `follower` ends within `slot_count`.
+async fn expect_expiry(cluster: &Cluster, mut follower: Follower, slot_count: Slot) -> Cursor {
+    let duration = cluster.parameters().slot_duration() * slot_count;
+    let error = timeout(duration, follower.next_package()).await.unwrap().unwrap_err();
+    let Error::ExpiredCursor { next_cursor: Some(next_cursor), .. } = &error else {
+        panic!("{error}")
+    };
+    assert!(error.to_string().ends_with(&next_cursor.to_string()));
+    (**next_cursor).clone()
+}
+
+#[test]
+fn pending_package_is_returned_once_repair_has_certified_it() {
+    run_with(create_config(1_000), async |cluster| {
+        let package = create_pending_package(cluster).await;
+        let mut follower = start_follower(cluster);
+        assert_eq!(collect_hashes(cluster, &mut follower, 5).await, []);
+        assert_eq!(follower.cursor().get_first_open_slot(), package.signed.anchor_slot);
+        assert_eq!(list_packages(cluster).await, [(package.hash(), None)]);
+
+        let mut resumed = resume_from(cluster, follower.cursor());
+        end_faults(cluster);
+        assert_eq!(collect_hashes(cluster, &mut follower, 40).await, [package.hash()]);
+        assert_eq!(collect_hashes(cluster, &mut resumed, 5).await, [package.hash()]);
+        assert_eq!(list_packages(cluster).await, [(package.hash(), Some(true))]);
+    });
+}
+
+#[test]
+fn package_that_expires_while_pending_is_an_error() {
+    run_with(create_config(60), async |cluster| {
+        create_pending_package(cluster).await;
+        let follower = start_follower(cluster);
+        let next_cursor = expect_expiry(cluster, follower, 50).await;
+        end_faults(cluster);
+        let package = certify_small(cluster, 0).await;
+        let mut follower = resume_from(cluster, &next_cursor);
+        assert_eq!(collect_hashes(cluster, &mut follower, 5).await, [package.hash()]);
+    });
+}
+
+#[test]
+fn package_that_is_certified_and_expires_during_a_pause_is_an_error() {
+    run_with(create_config(200), async |cluster| {
+        let package = create_pending_package(cluster).await;
+        let mut follower = start_follower(cluster);
+        assert_eq!(collect_hashes(cluster, &mut follower, 55).await, []);
+        end_faults(cluster);
+        let expiry_slot = cluster.parameters().get_expiry_slot(package.signed.anchor_slot);
+        cluster.wait_for_slot(expiry_slot + 2).await;
+        assert!(cluster.observer.is_certified(&package));
+        expect_expiry(cluster, follower, 10).await;
+    });
+}
+
+#[test]
+fn cursor_loses_a_pending_package_once_it_is_dropped_even_if_that_expires_during_a_pause() {
+    run_with(create_config(100), async |cluster| {
+        let initial_len = create_cursor(cluster, None).to_string().len();
+        let stopped_host = cluster.get_guarantors(0)[2];
+        cluster.kill([stopped_host]);
+        let package = create_pending_package(cluster).await;
+        let mut follower = start_follower(cluster);
+        assert_eq!(collect_hashes(cluster, &mut follower, 20).await, []);
+        let paused_cursor = follower.cursor().clone();
+        assert!(paused_cursor.to_string().len() > initial_len);
+
+        // Its denial is the fourth of six.
+        cluster.restart([stopped_host]).await;
+        assert_eq!(collect_hashes(cluster, &mut follower, 20).await, []);
+        assert_eq!(follower.cursor().to_string().len(), initial_len);
+        assert_eq!(list_packages(cluster).await, []);
+
+        let expiry_slot = cluster.parameters().get_expiry_slot(package.signed.anchor_slot);
+        cluster.wait_for_slot(expiry_slot + 2).await;
+        let mut follower = resume_from(cluster, &paused_cursor);
+        assert_eq!(collect_hashes(cluster, &mut follower, 10).await, []);
+    });
+}
+
+#[test]
+fn cursor_of_an_earlier_release_neither_skips_nor_repeats_a_package() {
+    run_with(create_config(1_000), async |cluster| {
+        let packages = certify_series(cluster, 5).await;
+        let get_position = |index: usize| ListPosition {
+            anchor_slot: packages[index].signed.anchor_slot,
+            report_hash: packages[index].report.hash(),
+        };
+        let invented = ListPosition { report_hash: [7; 32].into(), ..get_position(0) };
+        let new_cursor = create_cursor(cluster, None);
+        let body = (
+            (cluster.schedule.network().id(), new_cursor.filter(), true),
+            ListPosition::from_slot(get_position(2).anchor_slot),
+            BTreeSet::from([get_position(3)]),
+            BTreeSet::from([invented, get_position(1)]),
+        );
+        let checksum = hash_many(&[&codec::encode(&body)])[0];
+        let cursor: Cursor = to_hex(&(1u8, body, checksum)).parse().unwrap();
+        let expected = sort_hashes(&[1, 2, 4].map(|index| packages[index].clone()));
+        // At first the slots are open, as in the backlog of an upgrade.
+        for _ in 0..2 {
+            let mut follower = resume_from(cluster, &cursor);
+            assert_eq!(collect_hashes(cluster, &mut follower, 30).await, expected);
+            assert_eq!(follower.cursor().to_string().len(), new_cursor.to_string().len());
+        }
+    });
+}
+
+/// Halts the ledger, which still answers clients if `is_readable`, and otherwise seems not to exist.
+fn halt_ledger(cluster: &Cluster, is_readable: bool) {
+    for host in cluster.list_hosts() {
+        cluster.get_host(host).behavior.lock().rewrite =
+            Some(Box::new(move |context, message| match (context.kind, context.is_initiator) {
+                (kind::LEDGER, true) => None,
+                (kind::LEDGER, false) if !is_readable => Some(vec![u8::MAX].into()),
+                _ => Some(message),
+            }));
+    }
+}
+
+#[test]
+fn followers_and_listings_continue_in_order_while_no_slot_closes() {
+    for is_readable in [true, false] {
+        run_with(create_config(1_000), async move |cluster| {
+            let mut packages = certify_series(cluster, 2).await;
+            cluster.wait_slots(20).await;
+            halt_ledger(cluster, is_readable);
+            for _ in 0..3 {
+                packages.push(certify_small(cluster, 0).await);
+                cluster.wait_slots(40).await;
+            }
+            let mut follower = start_follower(cluster);
+            packages.push(certify_small(cluster, 0).await);
+            for package in &packages {
+                assert_eq!(follower.next_package().await.unwrap().package_hash(), package.hash());
+                follower = resume_from(cluster, follower.cursor());
+            }
+            assert_eq!(collect_hashes(cluster, &mut follower, 1).await, []);
+            packages.push(certify_small(cluster, 0).await);
+            assert_eq!(collect_hashes(cluster, &mut follower, 1).await, [packages[6].hash()]);
+            let expected = Vec::from_iter(packages.iter().map(|each| (each.hash(), Some(true))));
+            assert_eq!(list_packages(cluster).await, expected);
+
+            end_faults(cluster);
+            assert_eq!(collect_hashes(cluster, &mut follower, 50).await, []);
+            let initial_len = create_cursor(cluster, None).to_string().len();
+            assert_eq!(follower.cursor().to_string().len(), initial_len);
+        });
+    }
+}
+
+#[test]
+fn package_of_an_open_slot_is_certified_with_a_third_down() {
+    for has_schedule_ended in [false, true] {
+        let epoch_count = if has_schedule_ended { 2 } else { 100 };
+        run_with(ClusterConfig { epoch_count, ..create_config(1_000) }, async move |cluster| {
+            cluster.wait_for_slot(cluster.parameters().get_epoch_start(2) - 2).await;
+            let package = certify_small(cluster, 0).await;
+            cluster.wait_slots(3).await;
+            cluster.kill(0..2);
+            let (client, key) = (cluster.create_client(), GuaranteeKey::Package(package.hash()));
+            let guarantee = client.find_certified_guarantee(key).await.unwrap();
+            let results =
+                cluster.create_client().check_certified(slice::from_ref(&guarantee)).await;
+            assert_eq!(results.unwrap(), [Some(true)]);
+            let mut follower = start_follower(cluster);
+            assert_eq!(collect_hashes(cluster, &mut follower, 10).await, [package.hash()]);
+        });
+    }
+}
+
+#[test]
+fn follower_returns_what_the_ledger_has_certified_while_too_few_validators_list() {
+    run_with(create_config(1_000), async |cluster| {
+        let packages = certify_series(cluster, 30).await;
+        for host in 0..3 {
+            cluster.stall_replies(host, &[kind::LIST_GUARANTEES]);
+        }
+        let mut follower = start_follower(cluster);
+        assert_eq!(collect_hashes(cluster, &mut follower, 3).await, sort_hashes(&packages));
+    });
+}
