@@ -79,6 +79,19 @@ pub struct ResourceSample {
     pub cpu_seconds: f64,
     /// Bytes that they have written to files so far, their histories and logs included.
     pub written_bytes: u64,
+    /// The time of all the machine's CPUs since its start.
+    #[serde(default)]
+    pub machine: MachineTimes,
+}
+
+/// What a machine's CPUs have done, for all its processes and its kernel.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct MachineTimes {
+    pub busy_seconds: f64,
+    pub idle_seconds: f64,
+    /// The wait for the hypervisor.
+    pub stolen_seconds: f64,
 }
 
 impl ResourceSample {

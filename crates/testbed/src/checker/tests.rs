@@ -3,11 +3,11 @@
 use super::{BlockSighting, MergedRun, packages::check_rejection};
 use crate::{
     faults::Injection,
-    report::{LatencyPlot, Report},
+    report::{LatencyPlot, PhaseTables, Report},
     scenario::{FaultKind, Overrides, SlotRange, tests::HEADER},
     summary::{
-        Computation, GuaranteeSighting, PackageOutcome, RunIdentity, SignatureDeparture, Summary,
-        Timeline,
+        Computation, Custody, GuaranteeSighting, PackageOutcome, RunIdentity, SignatureDeparture,
+        Summary, Timeline,
     },
     timebase::Timebase,
     usage::Usage,
@@ -215,8 +215,8 @@ fn rejection_is_false_if_a_hash_that_it_covers_is_guaranteed() {
     }
 }
 
-#[test]
-fn critical_path_follows_the_later_signer_of_the_receipt() {
+/// As [`create_summaries`], but the first package takes 1 s and has its guarantors' timelines.
+fn create_traced_summaries() -> [Summary; 2] {
     let mut summaries = create_summaries("slots = [0, 10]");
     let (package, package_hash) = (&mut summaries[0].packages[0], [1; 32].into());
     (package.receipt_ms, package.receipt_hash) = (Some(1_000.0), Some(package_hash));
@@ -237,7 +237,35 @@ fn critical_path_follows_the_later_signer_of_the_receipt() {
             }),
         },
     ));
-    let report = Report::new(summaries.into()).unwrap();
+    summaries
+}
+
+#[test]
+fn phase_tables_compare_the_slowest_package_with_its_limit() {
+    let mut summaries = create_traced_summaries();
+    for summary in &mut summaries {
+        let links = "[cluster]\nlink_mbit = 8\nregion_shares = [1]\nrtt_ms = [[40]]";
+        summary.run.scenario_text = summary.run.scenario_text.replace("[cluster]", links);
+    }
+    let package = &mut summaries[0].packages[0];
+    package.input_len = 25_000;
+    package.custody = Some(Custody { shard_len: 0, expiry_slot: 100.0 });
+    let text = PhaseTables::new(summaries.into()).unwrap().to_string();
+    let words = Vec::from_iter(text.split_whitespace()).join(" ");
+    for expected in [
+        // Four trips of 20 ms, two uploads of 25 ms, and 100 ms of refine.
+        "has the receipt 1000 1000 1000 1000 limit 230 230 230 230",
+        "traced or not 300 300 1000 1000",
+        "waiting for a CPU NaN 260.0",
+        "due within 1 s of a rotation 0.0 100.0",
+    ] {
+        assert!(words.contains(expected), "{expected} is not in {text}");
+    }
+}
+
+#[test]
+fn critical_path_follows_the_later_signer_of_the_receipt() {
+    let report = Report::new(create_traced_summaries().into()).unwrap();
     let [median, slowest] = &report.critical_paths[..] else { panic!("{report}") };
     assert_eq!((median.package_count, median.traced_count), (2, 0));
     assert_eq!((slowest.package_count, slowest.traced_count), (1, 1));

@@ -375,7 +375,7 @@ impl Layout {
 }
 
 /// Assigns `count` endpoints to regions in proportion to `region_shares`, in random order.
-fn draw_regions(scenario: &Scenario, purpose: &str, count: usize) -> Vec<u8> {
+pub(crate) fn draw_regions(scenario: &Scenario, purpose: &str, count: usize) -> Vec<u8> {
     let shares = &scenario.cluster.region_shares;
     let total_share: f64 = shares.iter().sum();
     let (mut regions, mut cumulative_share) = (Vec::new(), 0.0);

@@ -47,6 +47,7 @@ use crate::{
     tickets::{Submission, prove_submissions},
     timebase::{get_time_until, get_timestamp},
 };
+pub(crate) use layout::draw_regions;
 pub use layout::{Deployment, Layout, MAX_READERS, NodeSpec};
 
 /// What the cluster's tasks share.
