@@ -57,9 +57,10 @@ pub struct Header {
 }
 
 impl Header {
-    /// Returns the SHA-256 hash that identifies the block.
+    /// Returns the SHA-256 hash that identifies the block. It has two levels, so that a contract needs
+    /// only three of the fields.
     pub fn compute_hash(&self) -> Hash {
-        hash_value(self)
+        hash_value(&(self.network_id, self.voter_epoch, self.events_root, hash_value(self)))
     }
 
     /// Returns the first retained slot of which no package was deleted before the first block. Only from

@@ -9,7 +9,7 @@ use blstrs::{G1Affine, G1Projective, G2Affine, G2Projective};
 use coreguard_protocol::{Signature, SignedMessage, ValIndex, verify_signatures};
 use group::{Curve, Group};
 
-use crate::{Signatures, VoterSignature, Voters, bls, keys::Payload};
+use crate::{Signatures, VoterSignature, Voters, bls, keys::Payload, voters::aggregate_votes};
 
 /// How long a quorum that includes suspects waits for other voters. It is half of a round's timeout.
 const SUSPECT_DELAY: Duration = Duration::from_secs(1);
@@ -74,13 +74,10 @@ impl SignatureCollector {
         }
         self.verify_batch(voters, payload);
         (self.count_verified() >= min_count).then(|| {
-            let mut bitmap = vec![0; voters.get_count().div_ceil(8)];
-            for (index, ..) in &self.bls_votes {
-                bitmap[usize::from(index / 8)] |= 1 << (index % 8);
-            }
+            let votes = self.bls_votes.iter().map(|&(index, _, vote)| (index, vote));
             Signatures {
                 aggregate: (!self.bls_votes.is_empty())
-                    .then(|| (bitmap, sum_signatures(&self.bls_votes).to_compressed())),
+                    .then(|| aggregate_votes(voters.get_count(), votes)),
                 individual: self.individual.clone().into_iter().collect(),
             }
         })

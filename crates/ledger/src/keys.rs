@@ -4,11 +4,14 @@ use std::sync::OnceLock;
 
 use blstrs::G1Affine;
 use coreguard_protocol::{
-    NetworkId, Public, Seed, Signature, SignedMessage, SigningKey,
+    Hash, NetworkId, Public, Seed, Signature, SignedMessage, SigningKey,
     codec::{Decode, Encode},
 };
 
-use crate::bls::{self, EncodedKey, EncodedVote, HashedMessage, KeyProof};
+use crate::{
+    bls::{self, EncodedKey, EncodedVote, HashedMessage, KeyProof},
+    tree::hash_value,
+};
 
 /// A validator's own claim to a BLS key. It needs no authority, because a false one harms only
 /// its signer.
@@ -48,8 +51,10 @@ pub(crate) struct VoterKey {
 }
 
 impl VoterKey {
-    pub fn get_encoded_key(&self) -> EncodedKey {
-        self.announcement.key
+    /// Returns the hash of the context of the key's proof, and that proof.
+    pub fn export_proof(&self, network_id: &NetworkId) -> [Hash; 3] {
+        let KeyAnnouncement { validator, proof: [challenge, response], .. } = self.announcement;
+        [hash_value(&get_key_context(network_id, validator)), challenge, response]
     }
 }
 

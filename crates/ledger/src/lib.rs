@@ -40,10 +40,10 @@ pub use entry::{Entry, Status};
 pub use event::{Event, EventKind};
 pub use history::{
     Certification, CertifiedHeader, CoreEvents, CoreHistory, EventProof, EventRange, EventSource,
-    EventTrees, FinalityProof, InvalidProof, MAX_READ_ENTRIES, MAX_READ_EVENTS, MAX_READ_RANGES,
-    MAX_READ_REPLY_LEN, MAX_READ_WAIT_MS, Outcome, ProofError, RangeAnswer, RangeProof, RangeQuery,
-    RangeStart, Read, ReadAnswer, ReadQuery, ReadReply, SlotEvents, Span, SummaryProof,
-    VerifiedFinality, VoterKeys,
+    EventTrees, EvmVoters, FinalityProof, InvalidProof, MAX_READ_ENTRIES, MAX_READ_EVENTS,
+    MAX_READ_RANGES, MAX_READ_REPLY_LEN, MAX_READ_WAIT_MS, Outcome, ProofError, RangeAnswer,
+    RangeProof, RangeQuery, RangeStart, Read, ReadAnswer, ReadQuery, ReadReply, SlotEvents, Span,
+    SummaryProof, VerifiedFinality, VoterKeys,
 };
 pub use holdings::{Holdings, InheritedDraft, MAX_INHERITED_COUNT, Permission, StatementDraft};
 pub use keys::{KeyAnnouncement, VoterSecret, VoterSignature};

@@ -3,13 +3,14 @@
 use std::{sync::Arc, time::Duration};
 
 use coreguard_protocol::{
-    NetworkId, Roster,
+    NetworkId, Roster, ValIndex,
     codec::{Decode, Encode},
 };
 
 use crate::{
-    Ballot, BlockError, Certificate, Header, KeyAnnouncement, Round, Signatures, Subject, Voters,
-    voters::KeyTable,
+    Ballot, BlockError, Certificate, Header, KeyAnnouncement, Round, Signatures, Subject,
+    VoterSecret, VoterSignature, Voters, bls,
+    voters::{KeyTable, aggregate_votes},
 };
 
 /// A head that is older than this many block intervals and the margin shows a halt. The margin covers
@@ -28,7 +29,29 @@ pub struct CertifiedHeader {
     pub signatures: Signatures,
 }
 
+fn create_precommit(header: &Header, round: Round) -> Ballot {
+    let subject = Subject::Precommit(header.compute_hash());
+    Ballot { parent_hash: header.parent_hash, round, subject }
+}
+
 impl CertifiedHeader {
+    /// Returns `header` with the BLS precommits of `signers`, of which each has an index below
+    /// `voter_count`. Tests and benchmarks of a verifier thus need no rounds.
+    pub fn sign<'a>(
+        header: Header,
+        round: Round,
+        voter_count: usize,
+        signers: impl IntoIterator<Item = (ValIndex, &'a VoterSecret)>,
+    ) -> Self {
+        let payload = create_precommit(&header, round).to_payload();
+        let votes = signers.into_iter().filter_map(|(index, secret)| {
+            let VoterSignature::Bls(vote) = secret.sign(&payload, true) else { return None };
+            Some((index, bls::decode_vote(&vote)?))
+        });
+        let aggregate = Some(aggregate_votes(voter_count, votes));
+        Self { header, round, signatures: Signatures { aggregate, individual: Vec::new() } }
+    }
+
     pub(crate) fn new(header: Header, precommits: &Certificate) -> Self {
         Self { header, round: precommits.ballot.round, signatures: precommits.signatures.clone() }
     }
@@ -36,8 +59,7 @@ impl CertifiedHeader {
     /// Checks that a quorum of `voters` has precommitted the header. The caller takes their roster
     /// from the schedule that it trusts, at the header's `voter_epoch`.
     pub fn verify(&self, network_id: &NetworkId, voters: &Voters) -> Result<(), BlockError> {
-        let subject = Subject::Precommit(self.header.compute_hash());
-        let ballot = Ballot { parent_hash: self.header.parent_hash, round: self.round, subject };
+        let ballot = create_precommit(&self.header, self.round);
         let certificate = Certificate { ballot, signatures: self.signatures.clone() };
         let is_valid = self.header.network_id == *network_id && certificate.is_valid(voters);
         is_valid.then_some(()).ok_or(BlockError::Certificate)
@@ -48,7 +70,7 @@ impl CertifiedHeader {
 /// because each is signed by its validator and comes with a proof of its secret.
 #[derive(Debug)]
 pub struct VoterKeys {
-    table: KeyTable,
+    pub(super) table: KeyTable,
     voters: Voters,
 }
 

@@ -3,6 +3,7 @@
 //! No inner node is stored on its own. An [`EventRange`] carries the peaks of the tree before it, from
 //! which follows every complete subtree whose last leaf is in the range.
 
+mod evm;
 mod finality;
 mod head;
 mod proof;
@@ -19,6 +20,7 @@ use coreguard_protocol::{
 };
 
 pub use self::{
+    evm::EvmVoters,
     finality::{Certification, FinalityProof, ProofError, VerifiedFinality},
     head::{CertifiedHeader, VoterKeys},
     proof::{EventProof, InvalidProof, RangeProof, SummaryProof},

@@ -148,7 +148,14 @@ impl Leader {
         signature: &VoterSignature,
     ) {
         if let Some(voting) = self.voting.as_mut().filter(|voting| voting.ballot == Some(ballot)) {
-            voting.collector.add_signature(index, signature.clone(), context.is_suspect(index));
+            // A contract counts only BLS precommits, so one voter could spoil every certificate.
+            let is_dispensable = matches!(
+                (ballot.subject, signature),
+                (Subject::Precommit(_), VoterSignature::Ed25519(_))
+            ) && context.state.voters().count_listed_keys()
+                >= context.state.parameters().quorum();
+            let is_deferred = is_dispensable || context.is_suspect(index);
+            voting.collector.add_signature(index, signature.clone(), is_deferred);
         }
     }
 

@@ -136,6 +136,20 @@ fn invalid_bls_votes_are_checked_at_only_one_height() {
     assert_eq!(other_counts, [0; 11]);
 }
 
+/// A contract cannot count an Ed25519 signature.
+#[test]
+fn voter_without_a_bls_key_is_left_out_of_the_precommits() {
+    let mut cluster = Cluster::new(15, 1 << 20, true);
+    let node = &mut cluster.nodes[0];
+    *node = Node::new(&cluster.fixture, 0, false);
+    node.replica.advance(&node.host);
+    node.confirm_head();
+    cluster.finalize_block(|_, _| {});
+    for _ in 0..15 {
+        assert_eq!(cluster.finalize_block(|_, _| {}).certificate.signatures.individual, []);
+    }
+}
+
 #[test]
 fn false_suspicion_halts_no_round() {
     let mut cluster = Cluster::new(15, 1 << 20, true);

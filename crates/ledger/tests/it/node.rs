@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use coreguard_ledger::{Effects, Entry, Host, Origin, Record, Replica, State, View};
+use coreguard_ledger::{Effects, Entry, Holdings, Host, Origin, Record, Replica, State, View};
 use coreguard_protocol::{
     EpochIndex, Public, RecordList, ScheduleRecord, Slot, ValIndex,
     codec::{self, Encode},
@@ -79,6 +79,13 @@ impl Node {
         (self.view, self.replica) =
             create_replica(fixture, self.index, self.uses_bls_key, &self.log);
         self.view.holdings.lock().finish_scan(self.host.shards.iter().copied(), Slot::MAX);
+    }
+
+    /// Repeats the scan if a snapshot requires that, as a validator does. It seals no slot until then.
+    pub fn scan_shards(&self) {
+        if self.view.with_holdings(Holdings::begin_scan).flatten().is_some() {
+            self.view.holdings.lock().finish_scan(self.host.shards.iter().copied(), Slot::MAX);
+        }
     }
 
     pub fn read_state<T>(&self, read: impl FnOnce(&State) -> T) -> T {
