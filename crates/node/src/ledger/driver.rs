@@ -19,6 +19,7 @@ use coreguard_runtime::{Pool, run_blocking, run_durable_write};
 use coreguard_store::CheckpointLog;
 use futures::{StreamExt, stream::FuturesUnordered};
 use rand::Rng;
+use rand_chacha::ChaCha8Rng;
 use tokio::{
     sync::{mpsc, oneshot},
     time::{sleep, timeout},
@@ -31,6 +32,10 @@ const LOG_NAME: &str = "ledger";
 /// A peer that is further behind gets a snapshot, which at full load has the size of 130 blocks.
 const RECENT_BLOCK_COUNT: usize = 32;
 const MAX_COMMANDS_PER_STEP: usize = 2_048;
+/// All validators append the same blocks, so their checkpoints become due together. Each defers its
+/// own by up to this many appends, or 21 blocks, so that they neither all vote late nor stall a disk
+/// that they share.
+const MAX_DEFERRED_APPEND_COUNT: u32 = 64;
 const OPEN_RETRY_DELAY: Duration = Duration::from_secs(5);
 
 /// A request of CE 226 without a reply.
@@ -60,6 +65,9 @@ pub struct Driver {
     events: Arc<EventStore>,
     /// Whether the log may lack a record, as after a failed write.
     is_log_behind: bool,
+    /// The appends that may still precede a checkpoint that is due.
+    deferred_append_count: u32,
+    rng: ChaCha8Rng,
 }
 
 impl Driver {
@@ -122,7 +130,8 @@ impl Driver {
         }
         // Only one call succeeds.
         let _ = ledger.events.set(events.clone());
-        Ok(Self { ledger, replica, is_log_behind, log, events })
+        let rng = chain.create_rng("ledger checkpoints");
+        Ok(Self { ledger, replica, is_log_behind, log, events, deferred_append_count: 0, rng })
     }
 
     /// Returns the effects, and the monotonic time of the next step.
@@ -249,13 +258,17 @@ impl Driver {
 
     fn write_log(&mut self, Effects { records, needs_checkpoint, .. }: &Effects) {
         let encode = |records: &[Record]| Vec::from_iter(records.iter().map(codec::encode));
+        let is_checkpoint_due = self.log.needs_checkpoint();
+        // On a full disk, an append fails once it exceeds the log's reserve.
         let is_appended = !needs_checkpoint
             && !self.is_log_behind
-            && !self.log.needs_checkpoint()
+            && (!is_checkpoint_due || self.deferred_append_count > 0)
             && self.log.append(&encode(records)).is_ok();
         let result = if is_appended {
+            self.deferred_append_count -= u32::from(is_checkpoint_due);
             Ok(())
         } else {
+            self.deferred_append_count = self.rng.random_range(0..=MAX_DEFERRED_APPEND_COUNT);
             let mut items = encode(&self.replica.create_checkpoint());
             items.push(codec::encode(&Record::Events(self.events.list_buffered())));
             // On a full disk, voting takes precedence over events that peers can supply.
