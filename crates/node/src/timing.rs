@@ -60,6 +60,9 @@ pub const RELAY_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 // Custody
 
+/// A small shard waits for others until this long after the last commit began. At 680 packages per
+/// second, seven then share the fixed cost of a commit.
+pub const SHORT_COMMIT_INTERVAL: Duration = Duration::from_millis(10);
 /// How long background work may take to fetch one shard or package.
 pub const REPAIR_TIMEOUT: Duration = Duration::from_secs(20);
 /// The first delay after a comparison of listings has failed.

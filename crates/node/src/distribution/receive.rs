@@ -57,8 +57,32 @@ impl Assurer {
 
     /// Stores a guarantee and this validator's shard of it, and returns the assurance.
     pub async fn assure(&self, arrival: Arrival) -> Result<Assurance, RequestError> {
-        let stored = self.custody.ingest.store(Origin::Live, arrival).await?;
-        Ok(self.signer.sign_assurance(&stored.into_assurable().ok_or(Reason::BadShard)?).await?)
+        self.assure_all(vec![arrival]).await.pop().expect("each arrival has a result")
+    }
+
+    /// As [`Self::assure`] for each of `arrivals`, which share one commit.
+    pub async fn assure_all(&self, arrivals: Vec<Arrival>) -> Vec<Result<Assurance, RequestError>> {
+        let results = self.store_and_sign(arrivals).await.into_iter();
+        results.map(|result| result.map(|(_, assurance)| assurance)).collect()
+    }
+
+    async fn store_and_sign(
+        &self,
+        arrivals: Vec<Arrival>,
+    ) -> Vec<Result<(WorkReportHash, Assurance), RequestError>> {
+        let (count, mut results) = (arrivals.len(), Vec::with_capacity(arrivals.len()));
+        let outcomes = match self.custody.ingest.store_all(Origin::Live, arrivals).await {
+            Ok(outcomes) => outcomes,
+            Err(reason) => return vec![Err(reason.into()); count],
+        };
+        for outcome in outcomes {
+            let sign = async {
+                let shard = outcome?.into_assurable().ok_or(Reason::BadShard)?;
+                Ok((shard.guarantee().report_hash(), self.signer.sign_assurance(&shard).await?))
+            };
+            results.push(sign.await);
+        }
+        results
     }
 
     /// Serves CE 204.
@@ -145,7 +169,7 @@ impl Assurer {
         }
         let arrivals = (batch.into_iter())
             .map(|(guarantee, shard)| Arrival::from_unverified(guarantee, Some(shard.into())));
-        let outcomes = self.custody.ingest.store_all(Origin::Live, arrivals.collect()).await?;
+        let outcomes = self.store_and_sign(arrivals.collect()).await;
         // A failed commit stores none of them.
         let is_disk_full = |outcome: &Result<_, RequestError>| {
             outcome.as_ref().is_err_and(|error| error.0.reason == Reason::DiskFull)
@@ -153,13 +177,7 @@ impl Assurer {
         if outcomes.iter().any(is_disk_full) {
             return Err(Reason::DiskFull.into());
         }
-        let mut assurances = Vec::new();
-        for shard in outcomes.into_iter().filter_map(|outcome| outcome.ok()?.into_assurable()) {
-            if let Ok(assurance) = self.signer.sign_assurance(&shard).await {
-                assurances.push((shard.guarantee().report_hash(), assurance));
-            }
-        }
-        Ok(assurances)
+        Ok(outcomes.into_iter().flatten().collect())
     }
 }
 
