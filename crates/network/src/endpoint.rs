@@ -221,6 +221,11 @@ impl Endpoint {
         peers.iter().map(|peer| engine.get_peer_state(peer)).collect()
     }
 
+    /// Lists the peers that are unreachable, each with the time at which it became so.
+    pub fn list_unreachable_peers(&self) -> Vec<(PeerId, tokio::time::Instant)> {
+        self.engine.lock().list_unreachable_peers()
+    }
+
     /// Returns the address at which `peer` is connected, or else the one that overrides its callers'.
     pub fn get_peer_address(&self, peer: &PeerId) -> Option<SocketAddr> {
         self.engine.lock().get_peer_address(peer)

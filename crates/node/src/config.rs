@@ -176,11 +176,11 @@ impl Default for Settings {
 /// Whether a guarantor sends shards of up to 4 KiB through one relay per row of validators.
 ///
 /// Relays cut the messages and fsyncs per assurer by up to eight times at full load, and add one
-/// hop and up to 1/20 slot of latency. See `journal/shard-relay.md`.
+/// hop and up to 1/14 slot of latency. See `journal/direct-or-relayed.md`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum ShardRelay {
-    /// In networks of 300 or more validators.
+    /// In networks of 300 or more validators, if most are on IP addresses that 64 or more share.
     Auto,
     /// In a network of any size. Smaller ones have too few packages to fill batches, so they get
     /// mostly the latency. Choose it to test relays, or if fsyncs are scarce.

@@ -49,12 +49,8 @@ mod timing;
 
 pub use chain::RosterConnections;
 pub use config::{Config, ConfigError, ImportPath, RpcSettings, Settings, ShardRelay};
-#[doc(hidden)]
-pub use distribution::{Rows, is_relayed};
 pub use environment::{Environment, LedgerProbe, TaskGate};
 pub use events::{CpuTimes, Event, Milestone, Timeline};
 pub use ledger::{EventStore, Gap, LedgerStatus};
 pub use node::{Node, StartError, Status};
 pub use supervisor::{Supervisor, TaskFailure};
-#[doc(hidden)]
-pub use timing::Timing;

@@ -31,6 +31,11 @@ pub const MIN_COPY_LAG: Duration = Duration::from_millis(50);
 pub const MIN_TAKEOVER_DELAY: Duration = Duration::from_millis(200);
 /// The transfer time of one batch of early takeovers, which a guarantee can no longer stop.
 pub const TAKEOVER_BATCH_DURATION: Duration = Duration::from_millis(20);
+/// How often a scatter reads which validators are unreachable, before its quorum and after it.
+pub const REACHABILITY_INTERVAL: Duration = Duration::from_millis(100);
+pub const LINGER_REACHABILITY_INTERVAL: Duration = Duration::from_millis(500);
+/// Replaces a longer `push_retry_delay` for a small shard that the quorum may need.
+pub const URGENT_RETRY_DELAY: Duration = Duration::from_millis(30);
 /// The time between two checks for an idle uplink. The pacer's burst covers it.
 pub const UPLINK_POLL_INTERVAL: Duration = Duration::from_millis(4);
 

@@ -7,6 +7,7 @@
 //! | `early` | Sends shards before their guarantee exists |
 //! | `plan` | Decides which shard to push when, with all retries and takeovers |
 //! | `scatter` | Runs the plan |
+//! | `reachability` | Tracks the validators that cannot be sent to |
 //! | `push` | Delivers shards, directly or through a relay |
 //! | `silent_relays` | Remembers the relays that did not answer |
 //! | `shards` | Holds the shards that may still be pushed |
@@ -17,6 +18,7 @@ mod collector;
 mod early;
 mod plan;
 mod push;
+mod reachability;
 mod receive;
 mod rows;
 mod scatter;

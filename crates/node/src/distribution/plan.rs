@@ -2,7 +2,8 @@
 //!
 //! Each guarantor pushes its own third at once. It takes over other shards by one rule: the
 //! assurances that it has or still expects must exceed the quorum by a surplus. After the quorum,
-//! whatever stays unassured is pushed by one backup after the other.
+//! whatever stays unassured is pushed by one backup after the other. Small shards of an absent
+//! guarantor are all taken over at once, and an unreachable validator is neither expected nor sent to.
 //!
 //! A slow network must not cause more traffic, or overload would sustain itself. So an assurance is
 //! expected for as long as the own third suggests, retries back off and draw on the node's
@@ -18,12 +19,17 @@ use super::{
     GroupView, Presence,
     targets::{Duty, Target},
 };
-use crate::{limits::Urgency, timing::Timing};
+use crate::{
+    limits::Urgency,
+    timing::{Timing, URGENT_RETRY_DELAY},
+};
 
 /// A surplus of a tenth of the validators reaches the quorum without their slowest eighth.
 const SURPLUS_DIVISOR: usize = 10;
 /// A retry that another signer is expected to make waits this many times longer.
 const BACKUP_RETRY_FACTOR: u32 = 4;
+/// If a third leaves the uplink within this time, more shards than the quorum needs delay no other.
+const MAX_SMALL_THIRD_TIME: Duration = Duration::from_millis(50);
 
 /// Returns how many assurances a guarantor must have or expect: the quorum and its surplus.
 pub fn get_required_count(parameters: &Parameters) -> usize {
@@ -35,6 +41,7 @@ pub struct ScatterPlan {
     required_count: usize,
     timing: Timing,
     is_relayed: bool,
+    has_small_shards: bool,
     /// The transfer time of half a third. Early shards can answer sooner, but a co-guarantor that
     /// signed later still needs it.
     min_median_time: Duration,
@@ -51,6 +58,8 @@ pub struct ScatterPlan {
 struct TargetState {
     target: Target,
     assured_count: usize,
+    /// Always true for a row, whose members the relay may reach although this guarantor does not.
+    is_reachable: bool,
     /// When the push that is in flight began.
     push_start: Option<Instant>,
     attempt_count: u32,
@@ -81,6 +90,9 @@ pub struct Actions {
 pub trait ScatterView: GroupView {
     fn get_assured_count(&self) -> usize;
     fn is_assured(&self, validator: ValIndex) -> bool;
+    fn is_reachable(&self, validator: ValIndex) -> bool;
+    /// Returns whether a late reply is likelier to mean a fault than a queue.
+    fn has_spare_capacity(&self) -> bool;
     /// Charges the repetition of `shard_count` shards to the retry budget, unless it is too low.
     fn try_retry(&self, shard_count: usize, urgency: Urgency) -> bool;
 }
@@ -97,6 +109,7 @@ impl ScatterPlan {
         let to_state = |target| TargetState {
             target,
             assured_count: 0,
+            is_reachable: true,
             push_start: None,
             attempt_count: 0,
             last_completion: start,
@@ -106,6 +119,7 @@ impl ScatterPlan {
             required_count: get_required_count(parameters),
             timing,
             is_relayed,
+            has_small_shards: third_transfer_time <= MAX_SMALL_THIRD_TIME,
             min_median_time: third_transfer_time / 2,
             start,
             targets: targets.into_iter().map(to_state).collect(),
@@ -127,6 +141,7 @@ impl ScatterPlan {
         self.observe(now, view);
         let (mut actions, mut ready) = (Actions::default(), Vec::new());
         let mut expected_count = view.get_assured_count();
+        let has_spare_capacity = view.has_spare_capacity();
         for (index, state) in self.targets.iter().enumerate() {
             let (is_in_flight, unassured_count) =
                 (state.push_start.is_some(), state.count_unassured());
@@ -134,8 +149,14 @@ impl ScatterPlan {
                 actions.obsolete_targets.extend(is_in_flight.then_some(index));
                 continue;
             }
-            let is_takeover = state.target.duty != Duty::Own;
+            if !state.is_reachable {
+                continue;
+            }
             let presence = view.get_presence(state.target.owner);
+            let is_inherited = self.has_small_shards
+                && (state.target.duty, presence) == (Duty::FirstBackup, Presence::Absent)
+                && !state.is_owner();
+            let is_takeover = state.target.duty != Duty::Own;
             if self.quorum_instant.is_none() {
                 let overdue_instant = self.get_overdue_instant(state, presence);
                 if overdue_instant.is_none_or(|instant| now < instant) {
@@ -147,9 +168,12 @@ impl ScatterPlan {
                     }
                 }
             }
-            match self.get_ready_instant(state, presence).filter(|_| !is_in_flight) {
+            if is_in_flight {
+                continue;
+            }
+            match self.get_ready_instant(state, presence, has_spare_capacity) {
                 Some(instant) if instant <= now => {
-                    ready.push((is_takeover, state.attempt_count, presence, index))
+                    ready.push((is_takeover && !is_inherited, state.attempt_count, presence, index))
                 }
                 instant => actions.limit_timeout(instant),
             }
@@ -207,21 +231,28 @@ impl ScatterPlan {
     fn observe(&mut self, now: Instant, view: &impl ScatterView) {
         for state in &mut self.targets {
             let validators = state.target.validators.clone();
+            state.is_reachable = self.is_relayed || view.is_reachable(validators.start);
             state.assured_count = validators.filter(|&index| view.is_assured(index)).count();
         }
         self.quorum_instant =
             (view.get_assured_count() >= self.quorum).then(|| self.quorum_instant.unwrap_or(now));
         let own_third = self.targets.iter().take_while(|state| state.target.duty == Duty::Own);
         let answered = own_third.clone().filter(|state| state.assured_count > 0);
-        let pending =
-            own_third.filter(|state| state.assured_count == 0 && state.attempt_count == 0);
+        let pending = own_third
+            .filter(|state| state.assured_count == 0 && state.attempt_count == 0)
+            .filter(|state| state.is_reachable);
         if self.median_instant.is_none() && answered.count() >= pending.count() {
             self.median_instant = Some(now);
         }
     }
 
     /// Returns when the next push to an idle target may start, or `None` if none will.
-    fn get_ready_instant(&self, state: &TargetState, owner_presence: Presence) -> Option<Instant> {
+    fn get_ready_instant(
+        &self,
+        state: &TargetState,
+        owner_presence: Presence,
+        has_spare_capacity: bool,
+    ) -> Option<Instant> {
         let (timing, duty) = (&self.timing, state.target.duty);
         // The rest of a row that its relay has served is probably down.
         let is_served = state.assured_count > 0;
@@ -233,7 +264,8 @@ impl ScatterPlan {
             None if duty == Duty::Own => self.start,
             // Another relay has no batches to add the row to, so it wakes every member for one shard.
             None if self.is_relayed && owner_presence == Presence::Signed => {
-                self.start + self.get_expectation_timeout()? + timing.relay_retry_delay
+                let overload_delay = timing.relay_retry_delay * (!has_spare_capacity).into();
+                self.start + self.get_expectation_timeout()? + overload_delay
             }
             // The first backup goes first, and a late owner needs its downlink for the bundle.
             None if duty == Duty::SecondBackup || state.is_owner() => {
@@ -253,6 +285,9 @@ impl ScatterPlan {
         let Timing { relay_retry_delay, push_retry_delay, .. } = self.timing;
         match self.is_relayed {
             true => Backoff::new(relay_retry_delay, 8 * relay_retry_delay),
+            false if self.has_small_shards && self.quorum_instant.is_none() => {
+                Backoff::new(URGENT_RETRY_DELAY.min(push_retry_delay), 16 * push_retry_delay)
+            }
             false => Backoff::new(push_retry_delay, 16 * push_retry_delay),
         }
     }
@@ -317,12 +352,18 @@ mod tests {
     struct Model {
         assured: BTreeSet<ValIndex>,
         signers: Vec<ValIndex>,
+        /// The validators that the transport knows to be dead.
+        unreachable: BTreeSet<ValIndex>,
         is_budget_empty: bool,
     }
 
     impl GroupView for Model {
         fn get_presence(&self, guarantor: ValIndex) -> Presence {
-            if self.signers.contains(&guarantor) { Presence::Signed } else { Presence::Unsigned }
+            match self.signers.contains(&guarantor) {
+                true => Presence::Signed,
+                false if self.is_reachable(guarantor) => Presence::Unsigned,
+                false => Presence::Absent,
+            }
         }
     }
 
@@ -333,6 +374,14 @@ mod tests {
 
         fn is_assured(&self, validator: ValIndex) -> bool {
             self.assured.contains(&validator)
+        }
+
+        fn is_reachable(&self, validator: ValIndex) -> bool {
+            !self.unreachable.contains(&validator)
+        }
+
+        fn has_spare_capacity(&self) -> bool {
+            true
         }
 
         fn try_retry(&self, _: usize, _: Urgency) -> bool {
@@ -364,12 +413,19 @@ mod tests {
         is_relayed: bool,
         is_dead: impl Fn(ValIndex) -> bool,
     ) -> (Duration, usize, usize) {
+        simulate_model(Model { signers: signers.to_vec(), ..Model::default() }, is_relayed, is_dead)
+    }
+
+    fn simulate_model(
+        mut model: Model,
+        is_relayed: bool,
+        is_dead: impl Fn(ValIndex) -> bool,
+    ) -> (Duration, usize, usize) {
         let (parameters, start) = (Parameters::new(1_023, Duration::ZERO), Instant::now());
         let rows = Rows::new(&parameters);
 
         let mut plans: Vec<_> =
-            signers.iter().map(|&own| build_plan(own, is_relayed, start)).collect();
-        let mut model = Model { signers: signers.to_vec(), ..Model::default() };
+            model.signers.iter().map(|&own| build_plan(own, is_relayed, start)).collect();
         let mut pushes: Vec<(Instant, usize, Push)> = Vec::new();
         for now in (0..600).map(|tick| start + TICK * tick) {
             for (_, sender, push) in pushes.iter().filter(|&&(due, ..)| due == now) {
@@ -439,7 +495,7 @@ mod tests {
         let is_dead = |validator| validator < 15 * 31 && validator % 31 == 0;
         let (time_to_quorum, _, assured_count) = simulate(&GROUP, true, is_dead);
         assert_eq!(assured_count, 1_023 - 15);
-        assert!(time_to_quorum < Duration::from_secs(3), "{time_to_quorum:?}");
+        assert!(time_to_quorum < 4 * LATENCY, "{time_to_quorum:?}");
     }
 
     #[test]
@@ -450,6 +506,20 @@ mod tests {
     #[test]
     fn absent_guarantor_delays_the_quorum_by_one_takeover_and_duplicates_nothing() {
         assert_eq!(simulate(&GROUP[..2], false, |_| false), (2 * LATENCY + TICK, 1_023, 1_023));
+    }
+
+    #[test]
+    fn known_outages_cost_neither_time_nor_pushes_nor_retries() {
+        let unreachable = BTreeSet::from_iter((1..1_000).step_by(5).chain([GROUP[2]]));
+        let model = Model {
+            signers: GROUP[..2].to_vec(),
+            unreachable: unreachable.clone(),
+            is_budget_empty: true,
+            ..Model::default()
+        };
+        let live_count = 1_023 - unreachable.len();
+        let outcome = simulate_model(model, false, |validator| unreachable.contains(&validator));
+        assert_eq!(outcome, (LATENCY, live_count, live_count));
     }
 
     #[test]

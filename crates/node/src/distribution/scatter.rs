@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use coreguard_coding::EncodedPackage;
 use coreguard_network::{TrafficClass, get_transfer_time};
-use coreguard_protocol::{Reason, ValIndex, VerifiedGuarantee};
+use coreguard_protocol::{Group, Reason, ValIndex, VerifiedGuarantee};
 use futures::{FutureExt, StreamExt, future::abortable, stream::FuturesUnordered};
 use tokio::time::{Instant, sleep_until};
 
@@ -13,24 +13,43 @@ use super::{
     collector::AssuranceSet,
     plan::{ScatterPlan, ScatterView},
     push::Pusher,
+    reachability::Reachability,
     rows::{Rows, is_relayed},
     targets::list_targets,
 };
-use crate::limits::{LoadMonitor, Urgency};
+use crate::{
+    limits::{LoadMonitor, Urgency},
+    timing::{LINGER_REACHABILITY_INTERVAL, REACHABILITY_INTERVAL},
+};
 
-struct View<'a, G> {
+struct View<'a> {
     assurances: &'a AssuranceSet,
-    group: &'a G,
+    presences: [(ValIndex, Presence); 3],
+    reachability: &'a Reachability,
     load: &'a LoadMonitor,
 }
 
-impl<G: GroupView> GroupView for View<'_, G> {
+fn list_presences(
+    group: Group,
+    view: &impl GroupView,
+    reachability: &Reachability,
+) -> [(ValIndex, Presence); 3] {
+    group.map(|guarantor| match view.get_presence(guarantor) {
+        Presence::Unsigned if !reachability.is_reachable(guarantor) => {
+            (guarantor, Presence::Absent)
+        }
+        presence => (guarantor, presence),
+    })
+}
+
+impl GroupView for View<'_> {
     fn get_presence(&self, guarantor: ValIndex) -> Presence {
-        self.group.get_presence(guarantor)
+        let entry = self.presences.iter().find(|&&(index, _)| index == guarantor);
+        entry.map_or(Presence::Absent, |&(_, presence)| presence)
     }
 }
 
-impl<G: GroupView> ScatterView for View<'_, G> {
+impl ScatterView for View<'_> {
     fn get_assured_count(&self) -> usize {
         self.assurances.len()
     }
@@ -39,13 +58,22 @@ impl<G: GroupView> ScatterView for View<'_, G> {
         self.assurances.contains(validator)
     }
 
+    fn is_reachable(&self, validator: ValIndex) -> bool {
+        self.reachability.is_reachable(validator)
+    }
+
+    fn has_spare_capacity(&self) -> bool {
+        self.load.has_spare_capacity()
+    }
+
     fn try_retry(&self, shard_count: usize, urgency: Urgency) -> bool {
         self.load.try_retry(shard_count, urgency)
     }
 }
 
 impl Distributor {
-    /// Pushes `shards` until every validator has assured, or until `scatter_linger` after a quorum has.
+    /// Pushes `shards` until every validator has assured or is down, or until `scatter_linger` after
+    /// a quorum has assured.
     /// `task.collector` has the certificate as soon as it exists.
     pub async fn scatter(
         &self,
@@ -56,7 +84,7 @@ impl Distributor {
         let ScatterTask { header, group, own_index, mut group_view, collector, .. } = task;
         let (parameters, timing) = (self.chain.parameters(), self.chain.timing);
         let start = Instant::now();
-        let is_relayed = is_relayed(parameters, self.shard_relay, &guarantee);
+        let is_relayed = is_relayed(&*self.chain, self.shard_relay, &guarantee);
         let rows = is_relayed.then(|| Rows::new(parameters));
         let mut targets = list_targets(parameters, header.core, group, own_index, rows);
         task.early_pushes.claim_targets(&mut targets);
@@ -65,18 +93,31 @@ impl Distributor {
         let transfer_time = get_transfer_time(third_len, self.link_mbit);
         let mut plan =
             ScatterPlan::new(parameters, timing, targets, is_relayed, transfer_time, start);
-        let pusher = Pusher::new(self, collector, guarantee, shards, task.early_pushes);
+        let read_reachability = || match self.chain.get_assuring_epoch(&guarantee) {
+            Ok(holders) => Reachability::read(&self.endpoint, &holders),
+            Err(_) => Reachability::default(),
+        };
+        let (mut reachability, mut next_read) = (Reachability::default(), start);
+        let pusher = Pusher::new(self, collector, guarantee.clone(), shards, task.early_pushes);
         let (mut pushes, mut abort_handles) = (FuturesUnordered::new(), BTreeMap::new());
         let mut assurances = collector.subscribe();
-        let is_finished = |set: &AssuranceSet| set.is_complete() && set.is_settled();
         let mut relay_wait = is_relayed.then(|| self.load.relays.start_wait());
         loop {
             let now = Instant::now();
+            if now >= next_read {
+                reachability = read_reachability();
+                next_read = now
+                    + plan
+                        .quorum_instant()
+                        .map_or(REACHABILITY_INTERVAL, |_| LINGER_REACHABILITY_INTERVAL);
+            }
+            let presences = list_presences(group, &*group_view.borrow_and_update(), &reachability);
             let actions = plan.poll(
                 now,
                 &View {
                     assurances: &assurances.borrow_and_update(),
-                    group: &*group_view.borrow_and_update(),
+                    presences,
+                    reachability: &reachability,
                     load: &self.load,
                 },
             );
@@ -91,6 +132,13 @@ impl Distributor {
             let (class, deadline) = match plan.quorum_instant() {
                 Some(instant) => (TrafficClass::Reads, instant + timing.scatter_linger),
                 None => (TrafficClass::Shards, task.deadline.min(start + timing.scatter_timeout)),
+            };
+            // A validator that has just become unreachable may only be paused or restarting.
+            let is_down = |index| reachability.is_down(index, timing.scatter_linger, now);
+            let is_finished = |set: &AssuranceSet| {
+                set.is_settled()
+                    && (0..parameters.validator_count)
+                        .all(|index| set.contains(index) || is_down(index))
             };
             if now >= deadline || is_finished(&collector.borrow()) {
                 break;
@@ -117,7 +165,7 @@ impl Distributor {
                 }
                 Ok(()) = assurances.changed() => {}
                 Ok(()) = group_view.changed() => {}
-                () = sleep_until(actions.timeout.unwrap_or(deadline).min(deadline)) => {}
+                () = sleep_until(actions.timeout.unwrap_or(deadline).min(deadline).min(next_read)) => {}
             }
         }
         match parameters.quorum().saturating_sub(collector.borrow().len()) {

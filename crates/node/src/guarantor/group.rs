@@ -157,7 +157,7 @@ impl GroupUpdates {
                 let (parameters, timing) = (self.chain.parameters(), self.chain.timing);
                 let is_relayed = job.read(|state| {
                     (state.guarantee()).is_some_and(|guarantee| {
-                        is_relayed(parameters, self.shard_relay, guarantee)
+                        is_relayed(&*self.chain, self.shard_relay, guarantee)
                     })
                 });
                 // Relays return their rows over a whole `relay_interval`, so a message for each

@@ -29,6 +29,7 @@ mod guarantors;
 mod handover;
 mod history_admission;
 mod imports;
+mod known_outages;
 mod large_faults;
 mod late_guarantees;
 mod ledger;

@@ -85,11 +85,11 @@ impl StandIns {
             stream.receive(MAX_SMALL_MESSAGE_LEN).await?;
             stream.receive_end().await
         };
-        self.measure_push(sender.index, assurer, stream_kind, 1, push).await
+        self.measure_push(sender.index, assurer, stream_kind, push).await
     }
 
     /// Returns at the end of `arrival`, from which on the stand-ins know `guarantee`.
-    pub(super) async fn wait_for_push_time(
+    async fn wait_for_push_time(
         &self,
         package: &SamplePackage,
         guarantee: &VerifiedGuarantee,
@@ -103,13 +103,12 @@ impl StandIns {
         self.add_to_counter("pushes_late", is_late.into());
     }
 
-    /// Awaits a `push` of `shard_count` shards, whose reply time stand-ins then copy.
-    pub(super) async fn measure_push<T>(
+    /// Awaits `push`, whose reply time stand-ins then copy.
+    async fn measure_push<T>(
         &self,
         sender: ValIndex,
         assurer: ValIndex,
         stream_kind: u8,
-        shard_count: usize,
         push: impl Future<Output = Result<T, impl Into<CallError>>>,
     ) -> Option<T> {
         let round_trip_time = self.layout.get_round_trip_time(&self.scenario, sender, assurer);
@@ -119,10 +118,9 @@ impl StandIns {
             .then(|| self.measurements.register_push(round_trip_time));
         let start = Instant::now();
         let reply = self.complete_request(stream_kind, push).await?;
-        let (reply_time, shard_count) =
-            (start.elapsed().saturating_sub(round_trip_time), shard_count as u64);
-        self.add_to_counter("pushes_assured", shard_count);
-        self.add_to_counter("pushes_assured_total_us", shard_count * reply_time.as_micros() as u64);
+        let reply_time = start.elapsed().saturating_sub(round_trip_time);
+        self.add_to_counter("pushes_assured", 1);
+        self.add_to_counter("pushes_assured_total_us", reply_time.as_micros() as u64);
         if let Some(measurement) = measurement {
             // The receiver is gone once newer pushes have replaced this one.
             let _ = measurement.send(reply_time);

@@ -51,7 +51,7 @@ impl StandIns {
             stream.reset(Refusal::from(Reason::Overloaded).to_stream_code());
             return Ok(());
         }
-        stream.set_dormant(matches!(kind, kind::PUSH_SHARD_EARLY | kind::RELAY_SHARDS));
+        stream.set_dormant(kind == kind::PUSH_SHARD_EARLY);
         let (mut request, mut arrival_times) = (Vec::new(), Vec::new());
         while let Some(message) = stream.receive_optional(usize::MAX).await? {
             request.push(message);
@@ -67,11 +67,6 @@ impl StandIns {
             kind::PUSH_SHARD | kind::PUSH_SHARD_EARLY => {
                 self.answer_push(member, peer, &request, &arrival_times).await
             }
-            kind::PUSH_SHARDS => self.answer_batch(member, &request.concat()).await,
-            kind::RELAY_SHARDS => match self.relay_row(member, peer, &request, &mut stream).await {
-                Ok(()) => return Ok(()),
-                Err(error) => Err(error),
-            },
             _ => self.answer_request(member, kind, &request.concat()),
         };
         match reply.map_err(anyhow::Error::downcast::<Reason>) {
