@@ -8,7 +8,8 @@ use std::{
 
 use coreguard_protocol::{ChainView, WorkReportHash};
 use coreguard_store::{
-    FileSystem, Identity, Key, MemoryFileSystem, ShardLocation, Store, StoreConfig, locate_shards,
+    FileSystem, Identity, Key, MemoryFileSystem, ShardLocation, Store, StoreConfig,
+    invert_section_byte, locate_shards,
 };
 use rand::{Rng, seq::IteratorRandom};
 
@@ -66,14 +67,12 @@ impl Cluster {
         let locations = locate_shards(Arc::new(disk.clone()), Path::new(DATA_DIRECTORY));
         for location in locations.expect("the disk is readable") {
             if location.entry.package_hash == package.hash().0 {
-                let (offset, mut byte) = (self.rng.random_range(location.range), [0]);
-                let file = disk.open(&location.path, false).expect("the section exists");
                 // An unreadable block is damaged already.
-                if file.read_at(&mut byte, offset).is_ok() {
-                    file.write_at(&[!byte[0]], offset)
-                        .and_then(|()| file.sync())
-                        .expect("it works");
-                }
+                let _ = invert_section_byte(
+                    &disk,
+                    &location.path,
+                    self.rng.random_range(location.range),
+                );
             }
         }
         self.observer.suspend_assurance(index, package.hash());

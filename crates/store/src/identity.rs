@@ -82,10 +82,12 @@ impl Header {
         Ok(None)
     }
 
-    /// Returns the salt of the section `file`, which must have this header's owner, or `None` if its
-    /// own header is damaged or unreadable.
-    pub fn read_section_salt(&self, file: &NamedFile) -> Result<Option<Salt>, Error> {
-        let Some(header) = Self::read(file)? else { return Ok(None) };
+    /// Returns the salt of the section that starts with `prefix` and must have this header's owner, or
+    /// `None` if its own header is damaged.
+    pub fn decode_section_salt(&self, prefix: &[u8]) -> Result<Option<Salt>, Error> {
+        let Some(header) = Self::decode(&prefix[..prefix.len().min(HEADER_LEN)])? else {
+            return Ok(None);
+        };
         header.check_owner(self.identity)?;
         Ok(Some(header.salt))
     }

@@ -210,9 +210,10 @@ impl Store {
         }
         // An append in progress may be adding a newer anchor to the active section.
         let mut writer = self.writer.lock();
+        let is_truncated = writer.truncate_failed_append().is_ok();
         let mut table = table.write();
         let expired = table.extract_if(.., |&section, totals| {
-            is_expired(section, totals) && writer.release_section(section)
+            is_expired(section, totals) && writer.release_section(section, is_truncated)
         });
         expired.map(|(section, _)| section).collect()
     }

@@ -96,7 +96,7 @@ impl Store {
             return Ok(());
         }
         self.discarded_anchor_end.fetch_max(anchor_slot_end, Ordering::SeqCst);
-        let (file, block_len) = (self.open_for_writing(section)?, DIRECT_ALIGNMENT as u64);
+        let (file, block_len) = (self.sections.open_file(section)?, DIRECT_ALIGNMENT as u64);
         self.sections.scan(get_range_from(Location::new(section, 0)), |record| {
             let range = record.get_blocks_range();
             // Without its last checksum, a section would look truncated.

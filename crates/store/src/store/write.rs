@@ -9,15 +9,11 @@ use crate::append_file::AppendFile;
 use crate::directory::{SECTIONS, allow_absent};
 use crate::error::check_max_len;
 use crate::sections::{Location, SectionTotals, get_section_name};
-use crate::{Error, Record, StoredRecord, identity};
+use crate::tail_copy::SECTION_RECORDS_START;
+use crate::{Error, Record, StoredRecord};
 
 /// With the section size limit, this keeps every offset within 32 bits.
 const MAX_BATCH_LEN: usize = 1 << 30;
-/// A batch with a large record makes this many more batches direct, up to the maximum. A buffered
-/// append between two direct ones would prefill blocks that the next one overwrites.
-/// But a direct append of small records extends the file, and keeps their heads in memory.
-const DIRECT_BATCHES_PER_LARGE_BATCH: u32 = 6;
-const MAX_DIRECT_BATCH_COUNT: u32 = 32;
 /// Several shards of the largest package at 1,023 validators.
 const PROBE_LEN: usize = 1 << 20;
 
@@ -37,7 +33,6 @@ struct ActiveSection {
     file: AppendFile,
     /// A record with this anchor or a later one starts the next section.
     anchor_slot_end: u32,
-    remaining_direct_batches: u32,
     /// The length of its records whose anchors are much older than its first batch's.
     backfilled_len: u64,
 }
@@ -72,10 +67,18 @@ impl Writer {
             && self.active.as_ref().is_none_or(|active| active.number != section)
     }
 
+    /// Removes what a failed append has left in the active section. If the section expires, and its
+    /// removal fails, a later start would index those bytes without verifying them.
+    pub fn truncate_failed_append(&mut self) -> Result<(), Error> {
+        self.active.iter_mut().try_for_each(|active| active.file.truncate_failed_append())
+    }
+
     /// Stops writing to `section`. Returns false if it may hold records that are not yet indexed.
-    pub fn release_section(&mut self, section: u32) -> bool {
-        self.active.take_if(|active| active.number == section);
-        self.unconfirmed_batch.is_none_or(|start| start.get_section() != section)
+    /// `is_truncated` is the outcome of [`Self::truncate_failed_append`].
+    pub fn release_section(&mut self, section: u32, is_truncated: bool) -> bool {
+        self.active.take_if(|active| active.number == section && is_truncated);
+        self.active.as_ref().is_none_or(|active| active.number != section)
+            && self.unconfirmed_batch.is_none_or(|start| start.get_section() != section)
     }
 }
 
@@ -134,16 +137,14 @@ impl Store {
         self.index.flush_backlog()?;
 
         let section = self.select_section(&mut writer, max_anchor_slot)?;
-        if is_direct {
-            section.remaining_direct_batches = MAX_DIRECT_BATCH_COUNT
-                .min(section.remaining_direct_batches + DIRECT_BATCHES_PER_LARGE_BATCH);
-        }
-        let max_len = identity::HEADER_LEN + batch_len;
+        let max_len =
+            batch_len + if section.file.get_len() == 0 { SECTION_RECORDS_START } else { 0 };
         let mut stored = Vec::with_capacity(new_records.len());
         let encode_batch = |data: &mut Vec<u8>, start| {
             let data_start = data.len();
             if start == 0 {
                 data.extend(self.header.encode());
+                data.resize(data_start + SECTION_RECORDS_START, 0);
             }
             for record in &new_records {
                 let location =
@@ -151,8 +152,7 @@ impl Store {
                 stored.push(record.encode(data, self.header.salt, location, stored.is_empty()));
             }
         };
-        if section.remaining_direct_batches > 0 {
-            section.remaining_direct_batches -= 1;
+        if is_direct {
             section.file.append_direct(max_len, encode_batch)?;
             self.recent_heads.write().extend(&stored);
         } else {
@@ -223,9 +223,8 @@ impl Store {
                 let anchor_slot_end = anchor_slot.saturating_add(self.section_slots);
                 ActiveSection {
                     number,
-                    file: AppendFile::new_aligned(file, 0),
+                    file: AppendFile::new_section(file, self.header.salt),
                     anchor_slot_end,
-                    remaining_direct_batches: 0,
                     backfilled_len: 0,
                 }
             }

@@ -117,6 +117,10 @@ pub fn list_files(disk: &MemoryFileSystem, subdirectory: &str) -> Vec<PathBuf> {
 }
 
 pub fn flip_byte(disk: &MemoryFileSystem, path: &Path, offset: u64) {
+    if path.starts_with(Path::new(DIRECTORY).join("sections")) {
+        assert!(offset < disk.open(path, false).unwrap().get_len().unwrap());
+        return invert_section_byte(disk, path, offset).unwrap();
+    }
     let (file, mut byte) = (disk.open(path, false).unwrap(), [0]);
     assert_eq!(file.read_at(&mut byte, offset).unwrap(), 1);
     file.write_at(&[!byte[0]], offset).unwrap();
@@ -135,7 +139,7 @@ type Hook = Box<dyn Fn() + Send + Sync>;
 #[derive(Default)]
 pub struct Observer {
     pub read_bytes: AtomicU64,
-    pub buffered_write_count: AtomicU64,
+    pub buffered_write_bytes: AtomicU64,
     pub direct_write_bytes: AtomicU64,
     pub prefetched_ranges: RwLock<Vec<Range<u64>>>,
     pub read_ranges: RwLock<Vec<Range<u64>>>,
@@ -201,7 +205,7 @@ impl File for ObservedFile {
         self.0.read_at(buffer, offset)
     }
     fn write_at(&self, data: &[u8], offset: u64) -> io::Result<()> {
-        self.1.buffered_write_count.fetch_add(1, Ordering::Relaxed);
+        self.1.buffered_write_bytes.fetch_add(data.len() as u64, Ordering::Relaxed);
         self.0.write_at(data, offset)
     }
     fn write_direct(&self, data: &[u8], offset: u64) -> io::Result<()> {

@@ -16,4 +16,5 @@ mod rebuild;
 mod records;
 mod restore;
 mod small_files;
+mod torn_tails;
 mod unreadable;

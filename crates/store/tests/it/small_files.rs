@@ -61,7 +61,7 @@ fn format_version_1_is_stable() {
         data.truncate(data.iter().rposition(|&byte| byte != 0).unwrap() + 1);
         content.extend([path.to_str().unwrap().as_bytes(), &data].concat());
     }
-    assert_eq!(twox_hash::XxHash3_64::oneshot(&content), 12_074_992_224_759_120_321);
+    assert_eq!(twox_hash::XxHash3_64::oneshot(&content), 16_841_092_887_613_333_863);
 }
 
 #[test]
