@@ -148,6 +148,12 @@ impl Holdings {
         self.inherited = (self.term_start == 0).then(BTreeSet::new);
     }
 
+    /// Notes that this key now has another index, whose shards a new scan must find.
+    pub fn forget_shards(&mut self) {
+        self.entries.clear();
+        (self.known_end, self.overflow_start) = (0, 0);
+    }
+
     /// Notes `entries` whose shards may have been assured, and are damaged. It must precede the
     /// [`Self::finish_scan`] of their slots.
     pub fn add_doubtful(&mut self, entries: impl IntoIterator<Item = Entry>) {

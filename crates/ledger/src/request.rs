@@ -42,6 +42,8 @@ pub enum Request {
     GetLock,
     /// From the authority: its blocks after the head. The reply is empty.
     Recover(Vec<Arc<CertifiedBlock>>),
+    /// The reply is the acceptor's [`Position`] and the hash of its head.
+    GetHeadHash,
 }
 
 /// Asks for up to `max_count` events of `core` that directly precede the index `end`.

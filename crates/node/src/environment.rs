@@ -50,7 +50,8 @@ pub trait LedgerProbe: Send + Sync {
     /// Called for each block that becomes the head, also when the log is replayed.
     fn observe_block(&self, block: &FinalBlock);
 
-    /// Called when the shard of `entry` has become durable.
+    /// Called when the shard of `entry` has become durable, and when a scan finds it in the store. An
+    /// append that a power loss interrupts can be durable although it has failed.
     fn observe_shard(&self, entry: Entry);
 
     /// Called before the shard of `entry` is assured or confirmed, unless it is certified.

@@ -54,6 +54,8 @@ pub(crate) struct LedgerHistory {
     pub certified: BTreeMap<Entry, (Height, u32)>,
     /// The forged reports that contradict their shards, so that repair cannot replace a lost one.
     pub unrepairable_reports: BTreeSet<Hash>,
+    /// The forged reports, none of which matches its package.
+    pub forged_reports: BTreeSet<Hash>,
     /// The indices that may lie or lose data. Without them, only invariant 1 is checked.
     pub faulty_indices: Option<BTreeSet<ValIndex>>,
     /// The indices that have lost a disk since a new height last became final.
@@ -104,6 +106,8 @@ impl LedgerHistory {
             return require(first == header, 1, || format!("height {height} has two blocks"));
         }
         self.lost_indices.clear();
+        let Header { voter_epoch, closed_end, retained_start, .. } = header;
+        tracing::debug!(height, voter_epoch, closed_end, retained_start, "a block is final");
         self.late_block_count += u64::from(block.certificate.ballot.round > 0);
         if let Some(origin) = &block.block.body.origin {
             self.state = State::from_origin(Arc::new(network.clone()), origin).ok();
@@ -121,6 +125,9 @@ impl LedgerHistory {
             || block.is_signed_by_authority(state.get_authority());
         require(is_signed, 1, || format!("block {height} has no quorum"))?;
         state.commit(&transition);
+        for event in &transition.events {
+            tracing::debug!(?event.kind, "{}", describe(&event.entry, "has an event"));
+        }
         for event in transition.events.iter().filter(|event| event.kind == EventKind::Certified) {
             require(
                 self.certified.insert(event.entry, (height, event.index)).is_none(),
@@ -238,12 +245,14 @@ impl LedgerProbe for Probe {
     }
 
     fn observe_shard(&self, entry: Entry) {
+        tracing::debug!(self.host, self.validator, "{}", describe(&entry, "is stored"));
         self.get_entry_history(&mut self.observer.ledger.lock(), entry)
             .holders
             .insert(self.validator);
     }
 
     fn observe_assurance(&self, entry: Entry) {
+        tracing::debug!(self.host, self.validator, "{}", describe(&entry, "is assured"));
         self.update_history(|history| {
             self.get_entry_history(history, entry).assurers.insert(self.validator);
             history.check_assurers(&entry)

@@ -60,6 +60,8 @@ struct State {
     /// network's time. A quorum can then agree on floors from disks, which are up to a slot old.
     /// A start with no clock behind resets it.
     has_old_floors: bool,
+    /// Whether a host has falsified its answer to whether a package hash repeats.
+    has_false_repetition: bool,
     /// When a fault last damaged each shard.
     damage_times: BTreeMap<(HostIndex, WorkPackageHash), Instant>,
     violations: Vec<Violation>,
@@ -136,6 +138,10 @@ impl Observer {
     /// Returns whether a quorum had replied with assurances of `package` before its slot was settled.
     pub(crate) fn is_timely(&self, package: &TestPackage) -> bool {
         self.state.lock().timely_packages.contains(&package.hash())
+    }
+
+    pub(crate) fn has_false_repetition(&self) -> bool {
+        self.state.lock().has_false_repetition
     }
 
     pub(crate) fn set_old_floors(&self, has_old_floors: bool) {
@@ -333,10 +339,14 @@ impl Interceptor for Probe {
         if let Some(rewrite) = self.observer.ledger_liars.lock().get_mut(&self.host) {
             message = rewrite(context, message)?;
         }
-        match &mut self.behavior.lock().rewrite {
-            Some(rewrite) => rewrite(context, message),
-            None => Some(message),
+        let sent = match &mut self.behavior.lock().rewrite {
+            Some(rewrite) => rewrite(context, message.clone())?,
+            None => return Some(message),
+        };
+        if context.kind == kind::CHECK_REPEATED_HASHES && sent != message {
+            self.observer.state.lock().has_false_repetition = true;
         }
+        Some(sent)
     }
 
     fn should_intercept_parts(&self, _: &MessageContext) -> bool {

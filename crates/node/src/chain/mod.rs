@@ -159,6 +159,17 @@ impl Chain {
             .find_map(|index| self.get_latest_epoch(index).find_validator(&self.own_key))
     }
 
+    /// Returns whether this key is a validator in the epoch of `slot`, or in a later one that is adjacent
+    /// to the present. It is false for a key whose term has ended by `slot`.
+    pub fn has_term_since(&self, slot: Slot) -> bool {
+        let [first, current] =
+            [slot, self.get_current_slot()].map(|slot| self.parameters().get_epoch_index(slot));
+        let adjacent = current.saturating_sub(1).max(first)..=current.saturating_add(1);
+        let is_member =
+            |index| self.get_latest_epoch(index).find_validator(&self.own_key).is_some();
+        [first].into_iter().chain(adjacent).any(is_member)
+    }
+
     /// Returns the epoch whose validators should assure `guarantee` now. Custody may have passed to
     /// new keys, and a certificate accepts those of the guarantee's epoch and the next.
     pub fn get_assuring_epoch(&self, guarantee: &VerifiedGuarantee) -> Result<Arc<Epoch>, Reason> {

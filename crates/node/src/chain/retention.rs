@@ -1,10 +1,10 @@
 //! When retention ends. The ledger decides that, and its first block continues from the time that an
 //! earlier release saved. See `journal/retention.md`.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use coreguard_ledger::Header;
-use coreguard_protocol::{Parameters, Slot, codec};
+use coreguard_protocol::{ChainView, Parameters, Slot, Validator, codec};
 
 use super::{Chain, SavedFloor, floor::to_milliseconds};
 use crate::custody::DataDirectory;
@@ -56,6 +56,23 @@ impl Chain {
         state.as_ref().map(|state| *state.header()).filter(|header| header.height > 0)
     }
 
+    /// Returns whether the head, if there is one, may have lasting effects. Retired keys can sign a false
+    /// one, so unless a quorum has confirmed it, too few of its voters must be retired for that.
+    pub fn is_head_trusted(&self) -> bool {
+        if self.ledger.holdings.lock().is_head_confirmed() {
+            return true;
+        }
+        let Some(head) = self.get_ledger_head() else { return true };
+        let present = self.get_epoch_at(self.get_current_slot());
+        let Some((present, signing)) = present.zip(self.get_epoch(head.voter_epoch)) else {
+            return false;
+        };
+        let is_retired = |voter: &&Validator| present.find_validator(&voter.ed25519).is_none();
+        Arc::ptr_eq(present.roster(), signing.roster())
+            || signing.roster().validators.iter().filter(is_retired).count()
+                < self.parameters().confirmation_threshold()
+    }
+
     /// Returns the first anchor slot whose retention has not ended. Before the ledger's first block, it
     /// is the one at which an earlier release has stopped.
     pub fn get_retained_start(&self) -> Slot {
@@ -78,7 +95,12 @@ impl Chain {
         // The leader's clock may already be in the next slot.
         let max_start =
             parameters.get_oldest_retained_anchor(parameters.get_slot(time).saturating_add(1));
-        self.get_ledger_head().filter(|head| is_confirmed && head.retained_start <= max_start)
+        let max_history_start = parameters.get_oldest_retained_anchor(max_start);
+        self.get_ledger_head().filter(|head| {
+            is_confirmed
+                && head.retained_start <= max_start
+                && head.history_start <= max_history_start
+        })
     }
 
     /// Returns the latest retention time for the ledger's first block that shortens the retention of

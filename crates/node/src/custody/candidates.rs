@@ -13,7 +13,7 @@ use std::{
 
 use coreguard_ledger::{Entry, Status};
 use coreguard_protocol::{
-    Parameters, PeerDetails, Reason, Slot, VerifiedGuarantee,
+    Parameters, PeerDetails, Reason, Slot, Tenure, VerifiedGuarantee,
     messages::{GuaranteeKey, ListPosition, MAX_REQUESTED_POSITIONS},
 };
 use coreguard_request::{Decision, Fanout};
@@ -155,6 +155,8 @@ struct Tally {
     denial_count: usize,
     /// Whether an earlier holder of this validator's index has its shard.
     is_inherited: bool,
+    /// Whether the report is also anchored in that holder's term, so that it may have assured it.
+    has_own_quota: bool,
 }
 
 impl Tally {
@@ -203,7 +205,8 @@ impl Synchronizer {
         let (catalog, listed) =
             (&self.custody.catalog, BTreeSet::from_iter(entries.iter().map(get_position)));
         let mut absent = listed.clone();
-        let [mut inherited, mut refuted, mut refused] = [const { BTreeSet::new() }; 3];
+        let (mut inherited, mut refuted, mut refused) =
+            (BTreeMap::new(), BTreeSet::new(), BTreeSet::new());
         let result = async {
             absent = self.select_absent(listed.clone()).await?;
             let mut tallies = BTreeMap::new();
@@ -225,7 +228,7 @@ impl Synchronizer {
                     claimed.push(position);
                 } else {
                     admitted.push(position);
-                    inherited.extend(tally.is_inherited.then_some(position));
+                    inherited.extend(tally.is_inherited.then_some((position, tally.has_own_quota)));
                     sources.extend(tally.holders);
                 }
             }
@@ -235,7 +238,8 @@ impl Synchronizer {
                 run_blocking(Pool::Short, move || unclaimed.remove_reports(claimed)).await;
             }
             let mut sources = Vec::from_iter(sources.into_iter().map(|index| peers[index].clone()));
-            sources.extend(self.list_unreleased_predecessors());
+            let predecessors = self.list_unreleased_predecessors();
+            sources.extend(predecessors.iter().map(|tenure| tenure.holder.to_peer()));
             let guarantees = self.copy_guarantees(sources, &admitted).await;
             let supplied = BTreeSet::from_iter(guarantees.iter().map(ListPosition::from));
             let guarantees = self.select_storable(guarantees, inherited.clone()).await?;
@@ -264,7 +268,7 @@ impl Synchronizer {
                 candidates.defer(
                     &entry,
                     parameters.slot_duration(),
-                    is_refused && inherited.contains(&position),
+                    is_refused && inherited.contains_key(&position),
                     is_refused || refuted.contains(&position) || !is_absent,
                 );
             }
@@ -273,10 +277,13 @@ impl Synchronizer {
     }
 
     /// Returns the earlier holders of this validator's index that still wait to hand over their shards.
-    pub(super) fn list_unreleased_predecessors(&self) -> Vec<PeerDetails> {
-        let tenures = self.list_storing_predecessors().into_iter();
-        let unreleased = tenures.filter(|tenure| !self.custody.is_released(tenure));
-        unreleased.map(|tenure| tenure.holder.to_peer()).collect()
+    pub(super) fn list_unreleased_predecessors(&self) -> Vec<Tenure> {
+        let mut tenures = self.list_storing_predecessors();
+        // A replaced validator inherits nothing from its successors.
+        tenures.retain(|tenure| {
+            !self.custody.is_released(tenure) && self.chain.has_term_since(tenure.end_slot)
+        });
+        tenures
     }
 
     /// Asks validators until each of `tallies` is decided. They name holders by their index in the
@@ -287,12 +294,12 @@ impl Synchronizer {
         if positions.is_empty() {
             return Vec::new();
         }
-        for peer in self.list_unreleased_predecessors() {
-            let reply = self.check_shards(&peer, positions).await.unwrap_or_default();
-            tallies
-                .values_mut()
-                .zip(reply)
-                .for_each(|(tally, is_held)| tally.is_inherited |= is_held);
+        for Tenure { holder, end_slot } in self.list_unreleased_predecessors() {
+            let reply = self.check_shards(&holder.to_peer(), positions).await.unwrap_or_default();
+            for ((position, tally), is_held) in tallies.iter_mut().zip(reply) {
+                tally.is_inherited |= is_held;
+                tally.has_own_quota |= is_held && position.anchor_slot < end_slot;
+            }
         }
         let peers = Vec::from_iter(self.peers.sample(&mut self.chain.create_rng("holders")));
         let mut queries = Vec::new();
@@ -315,29 +322,29 @@ impl Synchronizer {
     }
 
     /// Keeps the `guarantees` that their group's quota allows, and marks those that an earlier release
-    /// may have called expired. The `inherited` ones had a quota of their own at the predecessor.
+    /// may have called expired. `inherited` has [`Tally::has_own_quota`] of those that a predecessor holds.
     async fn select_storable(
         &self,
         mut guarantees: Vec<VerifiedGuarantee>,
-        inherited: BTreeSet<ListPosition>,
+        inherited: BTreeMap<ListPosition, bool>,
     ) -> Result<Vec<VerifiedGuarantee>, RequestError> {
         let (catalog, chain) = (self.custody.catalog.clone(), self.chain.clone());
-        guarantees.sort_by_key(|guarantee| !inherited.contains(&guarantee.into()));
+        guarantees.sort_by_key(|guarantee| !inherited.contains_key(&guarantee.into()));
         run_blocking(Pool::Background, move || {
             let (parameters, mut costs) = (chain.parameters(), BTreeMap::new());
             let (mut selected, mut unclaimed) = (Vec::new(), Vec::new());
             for guarantee in guarantees {
                 let (position, core) = (ListPosition::from(&guarantee), guarantee.core());
                 let (rotation, is_inherited) =
-                    (parameters.get_rotation(guarantee.slot()), inherited.contains(&position));
+                    (parameters.get_rotation(guarantee.slot()), inherited.contains_key(&position));
+                let quota_count = 1 + u64::from(inherited.get(&position) == Some(&true));
                 let stored_cost = match costs.get(&(rotation.start, core)) {
                     Some(&cost) => cost,
                     None => catalog.sum_group_costs(&*chain, core, rotation.clone())?,
                 };
                 let total_cost =
                     stored_cost + guarantee.get_cost(&*chain).ok_or(Reason::UnknownEpoch)?;
-                let is_storable =
-                    total_cost <= get_group_quota(&rotation) * (1 + u64::from(is_inherited));
+                let is_storable = total_cost <= get_group_quota(&rotation) * quota_count;
                 costs.insert(
                     (rotation.start, core),
                     if is_storable { total_cost } else { stored_cost },
@@ -350,7 +357,8 @@ impl Synchronizer {
                     selected.push(guarantee);
                 }
             }
-            if !unclaimed.is_empty() && !catalog.unclaimed.try_add(&unclaimed)? {
+            let may_roll_back = chain.get_ledger_head().is_none();
+            if !unclaimed.is_empty() && !catalog.unclaimed.try_add(&unclaimed, may_roll_back)? {
                 selected.retain(|guarantee| !unclaimed.contains(&guarantee.into()));
             }
             Ok(selected)

@@ -16,11 +16,12 @@ use coreguard_store::{Key, Position, ShardData, Store, StoredRecord, Summary};
 use parking_lot::Mutex;
 
 use super::record::{AssurableShard, VerifiedShard, decode_guarantee, decode_proof};
-use crate::{migration::UnclaimedReports, request::RequestError};
+use crate::{chain::Chain, migration::UnclaimedReports, request::RequestError};
 
 #[derive(Clone)]
 pub struct Catalog {
     pub(super) store: Arc<Store>,
+    pub(super) chain: Arc<Chain>,
     pub(super) unclaimed: Arc<UnclaimedReports>,
     /// The checkpoint of the saved cursor, if only the rebuilt index can show whether entries are lost.
     pub(super) unverified_checkpoint: Arc<Mutex<Option<Bytes>>>,

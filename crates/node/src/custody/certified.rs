@@ -94,7 +94,9 @@ impl Synchronizer {
         self.chain.ledger.state.read_recursive().as_ref().map(read)
     }
 
+    /// Returns `None` while there is no state, or the head is not trusted.
     pub(super) fn read_head(&self) -> Option<Head> {
+        self.chain.is_head_trusted().then_some(())?;
         let is_confirmed = self.chain.ledger.holdings.lock().is_head_confirmed();
         let min_slot = self.chain.get_current_slot().saturating_sub(MAX_LAG_SLOTS);
         self.read_ledger(|state| {
@@ -305,8 +307,9 @@ impl Walker {
         let cursor = Cursor { cores: cores.collect(), compared_end };
         let save = move || {
             cursor.save(&custody.catalog.store)?;
-            let chain = &custody.chain;
-            match chain.get_retained_start() >= chain.ledger.get_first_block_slot() {
+            let first_block_slot = custody.chain.ledger.get_first_block_slot();
+            let head = custody.chain.get_deleting_head();
+            match head.is_some_and(|head| head.retained_start >= first_block_slot) {
                 true => custody.catalog.unclaimed.remove_all(),
                 false => Ok(()),
             }

@@ -17,7 +17,7 @@ const LOST_END_STATE: &str = "lost-end";
 #[derive(Default)]
 pub struct EntryPage {
     pub held: Vec<Entry>,
-    /// Those whose shard may be damaged, or is unclaimed.
+    /// Those whose shard may be damaged, is unclaimed, or is of another index.
     pub doubtful: Vec<Entry>,
     /// Those whose head is damaged, in ascending slots. They lack the package hash and segments root.
     pub unreadable: Vec<Entry>,
@@ -44,13 +44,20 @@ fn to_entry(record: &StoredRecord) -> Entry {
 }
 
 impl Catalog {
+    /// A key that has returned at another index still stores shards of the earlier one.
+    fn has_own_shard(&self, record: &StoredRecord) -> bool {
+        let get_expected = |own| self.chain.parameters().get_shard_index(record.entry.core, own);
+        let expected = self.chain.get_own_index().map(get_expected);
+        record.shard_index().is_some_and(|index| expected.is_none_or(|expected| index == expected))
+    }
+
     fn is_held(&self, record: &StoredRecord) -> bool {
-        record.shard_index().is_some() && !self.is_unclaimed(get_position(&to_entry(record)))
+        self.has_own_shard(record) && !self.is_unclaimed(get_position(&to_entry(record)))
     }
 
     /// Returns the entry of the report at `position`, if its shard is stored.
     pub fn find_entry_at(&self, position: ListPosition) -> Result<Option<Entry>, RequestError> {
-        let record = self.find_at(position)?.filter(|record| record.shard_index().is_some());
+        let record = self.find_at(position)?.filter(|record| self.has_own_shard(record));
         Ok(record.as_ref().map(to_entry))
     }
 

@@ -70,8 +70,8 @@ impl Custody {
         cursors.resize(parameters.core_count().into(), 0);
         loop {
             sleep(parameters.slot_duration() * INDEX_INTERVAL_SLOTS).await;
-            let Some(head) = self.chain.get_ledger_head().filter(|head| head.retained_start > 0)
-            else {
+            let head = self.chain.is_head_trusted().then(|| self.chain.get_ledger_head()).flatten();
+            let Some(head) = head.filter(|head| head.retained_start > 0) else {
                 continue;
             };
             let (catalog, ledger, start) = (self.catalog.clone(), ledger.clone(), cursors.clone());

@@ -128,7 +128,12 @@ impl Custody {
         supervisor: &Supervisor,
     ) -> Arc<Self> {
         let unverified_checkpoint = Arc::new(unverified_checkpoint.into());
-        let catalog = Catalog { store, unclaimed: unclaimed.into(), unverified_checkpoint };
+        let catalog = Catalog {
+            store,
+            chain: chain.clone(),
+            unclaimed: unclaimed.into(),
+            unverified_checkpoint,
+        };
         let this = Arc::new(Self {
             ingest: Ingest::start(catalog.clone(), chain.clone(), load.clone(), events, supervisor),
             releases: Releases::load(catalog.store.files().clone()),

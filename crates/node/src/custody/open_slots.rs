@@ -93,8 +93,8 @@ impl Synchronizer {
         if ends.len() < lister_count {
             return Err(Reason::NotSynced.into());
         }
-        for peer in self.list_unreleased_predecessors() {
-            self.collect_late_entries(&peer, anchors, late).await;
+        for tenure in self.list_unreleased_predecessors() {
+            self.collect_late_entries(&tenure.holder.to_peer(), anchors, late).await;
         }
         let mut entries = Vec::from_iter(std::mem::take(&mut late.lock().entries));
         entries.retain(|entry| self.is_undecided(entry));

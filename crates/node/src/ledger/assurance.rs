@@ -31,7 +31,13 @@ impl Ledger {
         let (chain, catalog) = (&self.handles.peers.chain, &self.handles.custody.catalog);
         let position =
             ListPosition { anchor_slot: entry.anchor_slot, report_hash: entry.report_hash.into() };
-        let permission = match catalog.is_unclaimed(position) {
+        if !chain.is_head_trusted() {
+            return Permission::Unknown;
+        }
+        // A successor inherits no report that is anchored in its own term, and may deny it.
+        let is_restricted =
+            catalog.is_unclaimed(position) || !chain.has_term_since(entry.anchor_slot);
+        let permission = match is_restricted {
             true => self
                 .read_state(|state| Permission::from_status(state.get_status(&entry)))
                 .flatten()
@@ -72,6 +78,9 @@ impl Confirmer<'_> {
     ) -> Result<bool, RequestError> {
         let (ledger, ListPosition { anchor_slot, report_hash }) = (self.ledger, position);
         let report = Entry { core, anchor_slot, report_hash: report_hash.0, ..Entry::default() };
+        if !ledger.handles.peers.chain.is_head_trusted() {
+            return Err(Reason::NotSynced.into());
+        }
         // Neither case needs the record, which the index lacks.
         let decided = ledger.read_state(|state| {
             let is_closed = anchor_slot < state.get_core_summary(core).closed_end;

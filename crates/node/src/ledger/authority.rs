@@ -3,8 +3,11 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use coreguard_ledger::{AuthorityUpdate, CertifiedBlock, Request, Update};
-use coreguard_protocol::{ChainView, MAX_CLOCK_SKEW, PeerId, Reason, Validator, codec};
+use coreguard_ledger::{AuthorityUpdate, CertifiedBlock, Position, Request, Update};
+use coreguard_protocol::{
+    ChainView, Hash, MAX_CLOCK_SKEW, PeerId, Reason, Validator, codec,
+    messages::MAX_SMALL_MESSAGE_LEN,
+};
 use coreguard_request::Fanout;
 use coreguard_runtime::{Pool, run_blocking};
 use rand::seq::SliceRandom;
@@ -50,8 +53,8 @@ impl Ledger {
     }
 
     /// Fails unless the time of `update` has come, and enough of the halted voters to include a member
-    /// of every quorum have no later head. A validator that has missed a change of authority would
-    /// otherwise take the retired key's blocks.
+    /// of every quorum have no later head than the halted one, apart from the blocks of `update`. A
+    /// validator that has missed a change of authority would otherwise take the retired key's blocks.
     pub(super) async fn confirm_halt(&self, update: &AuthorityUpdate) -> Result<(), Reason> {
         let (chain, last) = (&self.handles.peers.chain, update.get_header());
         let (parameters, halted) = (chain.parameters(), &update.snapshot.header);
@@ -69,9 +72,18 @@ impl Ledger {
         peers.sort_by_cached_key(|peer| {
             !self.handles.peers.endpoint.get_peer_state(&peer.id).is_connected
         });
+        let hashes =
+            &Vec::from_iter(update.blocks.iter().map(|each| each.block.header.compute_hash()));
         let poll = async |peer| {
-            let (_, position) = self.poll_head(peer).await?;
-            (position.height <= last.height).then_some(())
+            let reply = self.query_peer(&peer, &Request::GetHeadHash, MAX_SMALL_MESSAGE_LEN).await;
+            let (position, hash): (Position, Hash) = match reply {
+                // A validator of release 0.3.0 has no head.
+                Err(RequestError(refusal)) if refusal.reason == Reason::Unsupported => {
+                    Default::default()
+                }
+                reply => reply.ok()?,
+            };
+            (position.height <= halted.height || hashes.contains(&hash)).then_some(())
         };
         let polls = Fanout::new(Vec::from_iter(peers.into_iter().map(poll)), CONCURRENT_POLL_COUNT);
         let is_halted = polls.collect_answers(required_count).await.len() == required_count;

@@ -28,7 +28,13 @@ impl Ledger {
         // Until the scan, the holdings neither seal nor deny.
         let mut is_loss_known = false;
         let mut registered = (0, BTreeSet::new());
+        let mut last_index = None;
         loop {
+            if let Some(index) = chain.get_own_index()
+                && last_index.replace(index).is_some_and(|last| last != index)
+            {
+                self.get_view().holdings.lock().forget_shards();
+            }
             let predecessor = self.find_predecessor();
             if let Some(predecessor) = &predecessor {
                 let term_start = predecessor.as_ref().map_or(0, |tenure| tenure.end_slot);
@@ -129,6 +135,9 @@ impl Ledger {
                 matches!(status, Some(Status::Unregistered | Status::Pending))
             };
             let mut page = this.handles.custody.catalog.list_entries(start_slot)?;
+            if let Some(probe) = &this.handles.peers.chain.ledger_probe {
+                page.held.iter().for_each(|&entry| probe.observe_shard(entry));
+            }
             page.held.retain(is_undecided);
             page.doubtful.retain(is_undecided);
             page.unreadable.retain(|report| {

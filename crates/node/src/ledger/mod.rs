@@ -40,7 +40,7 @@ use coreguard_ledger::{
 };
 use coreguard_network::{PeerDetails, TrafficClass};
 use coreguard_protocol::{
-    Public,
+    Hash, Public,
     codec::{self, Decode, Encode},
     messages::kind,
 };
@@ -211,6 +211,11 @@ impl Ledger {
 
     fn get_position(&self) -> Position {
         self.read_state(|state| state.header().get_position()).unwrap_or_default()
+    }
+
+    /// Returns the position and the hash of the head.
+    fn get_head_id(&self) -> (Position, Hash) {
+        self.read_state(|state| (state.header().get_position(), state.hash())).unwrap_or_default()
     }
 
     /// Returns the address of a voter, or of a validator of an adjacent epoch.

@@ -48,6 +48,7 @@ impl Ledger {
             }
             // A replaced validator that restarts must confirm its head, for its successor to inherit.
             Some(Request::GetHead) => call.reply(&codec::encode(&self.get_position())).await,
+            Some(Request::GetHeadHash) => call.reply(&codec::encode(&self.get_head_id())).await,
             _ if is_client => Err(Reason::Forbidden.into()),
             Some(Request::GetLock | Request::Recover(_)) => Err(Reason::Forbidden.into()),
             Some(Request::Deliver(_)) | None => {

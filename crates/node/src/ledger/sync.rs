@@ -78,8 +78,7 @@ impl Ledger {
     }
 
     async fn fetch_update(&self, peer: &PeerDetails) -> Result<(), RequestError> {
-        let head = self.read_state(|state| (state.header().get_position(), state.hash()));
-        let (position, hash) = head.unwrap_or_default();
+        let (position, hash) = self.get_head_id();
         let update: Update =
             self.query_peer(peer, &Request::GetUpdate(position, hash), MAX_REPLY_LEN).await?;
         if let Update::Snapshot(snapshot) = &update {
@@ -179,7 +178,7 @@ impl Ledger {
     }
 
     /// A validator of release 0.3.0 has no head.
-    pub(super) async fn poll_head(&self, peer: PeerDetails) -> Option<(Public, Position)> {
+    async fn poll_head(&self, peer: PeerDetails) -> Option<(Public, Position)> {
         match self.query_peer(&peer, &Request::GetHead, MAX_SMALL_MESSAGE_LEN).await {
             Err(RequestError(refusal)) if refusal.reason == Reason::Unsupported => {
                 Some(Position::default())

@@ -1,5 +1,5 @@
-//! All knowledge of the state files of earlier releases. They are only read, so a rollback finds them
-//! unchanged. Every function blocks on the disk.
+//! All knowledge of the state files of earlier releases. A rollback finds them unchanged, apart from
+//! further quarantined reports. Every function blocks on the disk.
 
 mod unclaimed;
 

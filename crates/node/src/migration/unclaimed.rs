@@ -42,11 +42,18 @@ impl UnclaimedReports {
     }
 
     /// Durably adds `positions`, before their guarantees are stored. Returns false if they do not fit.
-    pub fn try_add(&self, positions: &[ListPosition]) -> Result<bool, Error> {
+    /// With `may_roll_back`, they also become quarantined for release 0.3.0, which does not read the log.
+    pub fn try_add(&self, positions: &[ListPosition], may_roll_back: bool) -> Result<bool, Error> {
         if self.positions.lock().len() + positions.len() > MAX_UNCLAIMED_COUNT {
             return Ok(false);
         }
-        self.write_change(true, positions).map(|()| true)
+        self.write_change(true, positions)?;
+        if may_roll_back {
+            let _log = self.log.lock();
+            let all_positions = self.positions.lock().clone();
+            self.files.write_state(super::QUARANTINE_STATE, &codec::encode(&all_positions))?;
+        }
+        Ok(true)
     }
 
     /// Forgets the `reports`, which the ledger has certified or two thirds hold.

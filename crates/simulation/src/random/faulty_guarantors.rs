@@ -128,16 +128,19 @@ pub async fn exceed_quota(
     let select_stored = |host| {
         cluster.select_stored(host, forgeries.iter().map(|forgery| forgery.guarantee.report_hash()))
     };
-    let check_count = |host, count, quota_count| {
+    for host in hosts {
+        let mut stored = select_stored(host);
+        let mut counts = Vec::new();
+        // A successor may fill one quota before it takes over the reports of its predecessor's term.
+        let predecessor = cluster.get_holder(cluster.get_host(host).validator, slot);
+        if predecessor != host {
+            let inherited = select_stored(predecessor);
+            counts.push(stored.extract_if(.., |report| inherited.contains(report)).count());
+        }
         // A lost push leaves room for another set's report, which can then reach two thirds.
-        if count > quota_count * quota + quota / 2 {
+        for count in counts.into_iter().chain([stored.len()]).filter(|&n| n > quota + quota / 2) {
             cluster.observer.report(Violation::ExceededQuota { host, count, quota });
         }
-    };
-    // A successor may fill one quota before it takes over that of its predecessor.
-    for host in hosts {
-        let is_successor = host >= parameters.validator_count;
-        check_count(host, select_stored(host).len(), 1 + usize::from(is_successor));
     }
     drop(peers);
     cluster.restart(pair).await;

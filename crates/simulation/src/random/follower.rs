@@ -69,8 +69,14 @@ impl Follower {
         let list_skipped = |cluster: &Cluster| {
             let (packages, state) = (workload.list_retained(cluster, 0), self.state.lock());
             let oldest_anchor = cluster.parameters().get_oldest_retained_anchor(cluster.get_slot());
-            let entries =
-                certified.values().flatten().filter(|entry| entry.anchor_slot >= oldest_anchor);
+            // With a third down, a follower cannot tell a false claim of a repetition from a true one.
+            let history = cluster.observer.ledger.lock();
+            let may_be_omitted = |entry: &Entry| {
+                history.forged_reports.contains(&entry.report_hash)
+                    && cluster.observer.has_false_repetition()
+            };
+            let entries = (certified.values().flatten())
+                .filter(|entry| entry.anchor_slot >= oldest_anchor && !may_be_omitted(entry));
             let reports = (packages.into_iter().map(|package| package.report.hash()))
                 .chain(entries.map(|entry| entry.report_hash.into()));
             BTreeSet::from_iter(reports.filter(|report| !state.returned.contains(report)))

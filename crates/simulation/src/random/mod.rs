@@ -62,6 +62,7 @@ pub fn run_seed(seed: u64) -> Outcome<Counters> {
             Turnover::None => 0,
             Turnover::DuringFaults => {
                 let validator = cluster.rng.random_range(cluster.list_hosts());
+                tracing::info!(validator, epoch = cluster.schedule.end_epoch(), "replacing");
                 let successor = cluster.replace_validator(validator, 1_000);
                 cluster.publish_schedule().await;
                 cluster.restart([successor]).await;
