@@ -6,7 +6,7 @@ use std::{
     sync::Arc,
 };
 
-use coreguard_protocol::{ChainView, WorkReportHash};
+use coreguard_protocol::{ChainView, WorkPackageHash, WorkReportHash};
 use coreguard_store::{
     FileSystem, Identity, Key, MemoryFileSystem, ShardLocation, Store, StoreConfig,
     invert_section_byte, locate_shards,
@@ -75,7 +75,15 @@ impl Cluster {
                 );
             }
         }
-        self.observer.suspend_assurance(index, package.hash());
+        self.record_damage(index, package.hash());
+    }
+
+    fn record_damage(&self, index: HostIndex, package: WorkPackageHash) {
+        self.observer.suspend_assurance(index, package);
+        let mut history = self.observer.ledger.lock();
+        history.record_shard_loss(self.get_host(index).validator, |entry| {
+            entry.package_hash == package.0
+        });
     }
 
     /// Makes the block with the end of the newest shard unreadable, or any block of any file of host
@@ -108,7 +116,7 @@ impl Cluster {
                 && range.start < offset + 2 * BLOCK_LEN
                 && offset < range.end + BLOCK_LEN
             {
-                self.observer.suspend_assurance(index, entry.package_hash.into());
+                self.record_damage(index, entry.package_hash.into());
             }
         }
         path
@@ -120,7 +128,7 @@ impl Cluster {
     }
 
     /// Returns those of `report_hashes` whose guarantee the disk of host `index` has.
-    pub(crate) fn select_stored(
+    pub fn select_stored(
         &self,
         index: HostIndex,
         report_hashes: impl Iterator<Item = WorkReportHash>,

@@ -38,6 +38,8 @@ pub(crate) struct EntryHistory {
     holders: BTreeSet<ValIndex>,
     /// The indices that have assured or confirmed it.
     pub assurers: BTreeSet<ValIndex>,
+    /// Whether a fault may have destroyed the shard of one of those.
+    pub has_lost_assurer: bool,
     /// When its anchor slot began, and how often the clocks had stepped by then.
     anchor_time: (Instant, u32),
     is_past_retention: bool,
@@ -72,8 +74,16 @@ pub(crate) struct LedgerHistory {
 
 impl LedgerHistory {
     pub fn record_disk_loss(&mut self, validator: ValIndex, parameters: &Parameters) {
+        self.record_shard_loss(validator, |_| true);
         self.lost_indices.insert(validator);
         self.has_exceeded_bound |= self.lost_indices.len() >= parameters.confirmation_threshold();
+    }
+
+    /// Notes that `validator` may have lost its shard of each entry that `is_lost` selects.
+    pub fn record_shard_loss(&mut self, validator: ValIndex, is_lost: impl Fn(&Entry) -> bool) {
+        for (entry, history) in &mut self.entries {
+            history.has_lost_assurer |= history.assurers.contains(&validator) && is_lost(entry);
+        }
     }
 
     pub fn is_certified(&self, report_hash: &Hash) -> bool {
@@ -227,6 +237,7 @@ impl Probe {
         history.entries.entry(entry).or_insert(EntryHistory {
             holders: BTreeSet::new(),
             assurers: BTreeSet::new(),
+            has_lost_assurer: false,
             anchor_time: (now.checked_sub(age).unwrap_or(now), history.clock_step_count),
             is_past_retention: false,
         })

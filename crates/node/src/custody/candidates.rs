@@ -13,7 +13,8 @@ use std::{
 
 use coreguard_ledger::{Entry, Status};
 use coreguard_protocol::{
-    Parameters, PeerDetails, Reason, Slot, Tenure, VerifiedGuarantee,
+    ChainView, Parameters, PeerDetails, Reason, Slot, Tenure, VerifiedGuarantee,
+    list_tenures_since,
     messages::{GuaranteeKey, ListPosition, MAX_REQUESTED_POSITIONS},
 };
 use coreguard_request::{Decision, Fanout};
@@ -152,6 +153,7 @@ struct Tally {
     is_unclaimed: bool,
     /// Up to as many as decide it.
     holders: Vec<usize>,
+    /// The indices of which no key has the shard, including this validator's own.
     denial_count: usize,
     /// Whether an earlier holder of this validator's index has its shard.
     is_inherited: bool,
@@ -173,9 +175,8 @@ impl Tally {
             || self.is_inherited && !self.is_unclaimed
     }
 
-    /// This validator does not hold the report either.
     fn is_refuted(&self, parameters: &Parameters) -> bool {
-        self.denial_count + self.get_threshold(parameters) >= parameters.validator_count.into()
+        self.denial_count + self.get_threshold(parameters) > parameters.validator_count.into()
     }
 }
 
@@ -302,15 +303,19 @@ impl Synchronizer {
             }
         }
         let peers = Vec::from_iter(self.peers.sample(&mut self.chain.create_rng("holders")));
-        let mut queries = Vec::new();
-        for (index, peer) in peers.iter().enumerate() {
-            queries.push(async move { (index, self.check_shards(peer, positions).await) });
-        }
-        let add_reply = |(index, reply): (usize, Result<Vec<bool>, _>)| {
-            for (tally, is_held) in tallies.values_mut().zip(reply.unwrap_or_default()) {
-                let is_counted = is_held && tally.holders.len() < tally.get_threshold(parameters);
-                tally.holders.extend(is_counted.then_some(index));
-                tally.denial_count += usize::from(!is_held);
+        let queries =
+            [None].into_iter().chain(peers.iter().enumerate().map(Some)).map(|peer| async move {
+                (
+                    peer.map(|(index, _)| index),
+                    self.ask_index(peer.map(|(_, peer)| peer), positions).await,
+                )
+            });
+        let queries = Vec::from_iter(queries);
+        let add_reply = |(index, answers): (Option<usize>, Vec<Option<bool>>)| {
+            for (tally, answer) in tallies.values_mut().zip(answers) {
+                let is_counted = tally.holders.len() < tally.get_threshold(parameters);
+                tally.holders.extend(index.filter(|_| is_counted && answer == Some(true)));
+                tally.denial_count += usize::from(answer == Some(false));
             }
             let is_decided = |tally: &Tally| {
                 tally.has_enough_holders(parameters) || tally.is_refuted(parameters)
@@ -319,6 +324,39 @@ impl Synchronizer {
         };
         Fanout::new(queries, CONCURRENT_QUERY_COUNT).run(add_reply).await;
         peers
+    }
+
+    /// Returns whether `peer`, or else this validator, holds each of the ascending `positions`. A denial
+    /// is `None` if an earlier key of the same index may have assured that report and is still needed.
+    async fn ask_index(
+        &self,
+        peer: Option<&PeerDetails>,
+        positions: &[ListPosition],
+    ) -> Vec<Option<bool>> {
+        let (key, reply) = match peer {
+            Some(peer) => (peer.id.0, self.check_shards(peer, positions).await.unwrap_or_default()),
+            None => (self.chain.own_key, vec![false; positions.len()]),
+        };
+        let slot = self.chain.get_current_slot();
+        let epoch = self.chain.get_latest_epoch(self.chain.parameters().get_epoch_index(slot));
+        let Some(index) = epoch.find_validator(&key) else { return Vec::new() };
+        let mut answers = Vec::from_iter(reply.into_iter().map(Some));
+        let tenures = list_tenures_since(&*self.chain, index, positions[0].anchor_slot, slot);
+        for tenure in
+            tenures.iter().skip(1).filter(|each| each.holder.ed25519 != self.chain.own_key)
+        {
+            if !answers.contains(&Some(false)) || self.is_dispensable(&tenures[0], tenure).await {
+                continue;
+            }
+            let reply = self.check_shards(&tenure.holder.to_peer(), positions).await;
+            let reply = reply.unwrap_or_default();
+            for (column, (answer, position)) in answers.iter_mut().zip(positions).enumerate() {
+                let may_hold =
+                    position.anchor_slot < tenure.end_slot && reply.get(column) != Some(&false);
+                answer.take_if(|is_held| !*is_held && may_hold);
+            }
+        }
+        answers
     }
 
     /// Keeps the `guarantees` that their group's quota allows, and marks those that an earlier release

@@ -28,7 +28,8 @@ fn list_uncertified_receipts(cluster: &Cluster) -> Vec<Entry> {
     let uncertified = history.entries.iter().filter(|(entry, assured)| {
         assured.assurers.len() >= parameters.quorum()
             && entry.anchor_slot >= oldest_anchor
-            && !history.unrepairable_reports.contains(&entry.report_hash)
+            && !(assured.has_lost_assurer
+                && history.unrepairable_reports.contains(&entry.report_hash))
             && !history.certified.contains_key(entry)
     });
     uncertified.map(|(entry, _)| *entry).collect()
@@ -59,19 +60,23 @@ pub async fn check_ledger_recovery(
     if !cluster.wait_until(MAX_RECOVERY_SLOTS, has_recovered).await {
         return report(8, format!("slot {settled_end} does not close; {}", describe_heads()));
     }
-    if !cluster
-        .wait_until(MAX_RECOVERY_SLOTS, |cluster| list_uncertified_receipts(cluster).is_empty())
-        .await
-    {
-        report(8, format!("receipts are not certified: {:?}", list_uncertified_receipts(cluster)));
-    }
-    for package in workload.list_retained(cluster, 0) {
-        if !cluster.observer.is_certified(&package) {
-            report(
-                8,
-                format!("package {} has a receipt, but is not certified", to_hex(&package.hash())),
-            );
-        }
+    // A receipt can also have assurances of faulty peers, which no probe observes.
+    let list_uncertified_packages = |cluster: &Cluster| {
+        let mut packages = workload.list_retained(cluster, 0);
+        packages.retain(|package| !cluster.observer.is_certified(package));
+        Vec::from_iter(packages.iter().map(|package| to_hex(&package.hash())))
+    };
+    let is_certified = |cluster: &Cluster| {
+        list_uncertified_receipts(cluster).is_empty()
+            && list_uncertified_packages(cluster).is_empty()
+    };
+    if !cluster.wait_until(MAX_RECOVERY_SLOTS, is_certified).await {
+        let (packages, entries) =
+            (list_uncertified_packages(cluster), list_uncertified_receipts(cluster));
+        report(
+            8,
+            format!("receipts are not certified: packages {packages:?}, entries {entries:?}"),
+        );
     }
     if awaits_retention && parameters.retention_slots <= MAX_AWAITED_RETENTION_SLOTS {
         // Halts and jumps delay the end of retention for one retention period.

@@ -909,6 +909,23 @@ fn false_claims_of_a_repeated_hash_neither_hide_nor_dispute_a_package() {
     });
 }
 
+#[test]
+fn outage_of_the_repetition_check_omits_no_certified_report() {
+    run(async |cluster| {
+        let (template, pair) = (prepare_small(cluster, 0), cluster.get_pair(0));
+        let forgery = cluster.forge(&template, RepeatedKey::ErasureRoot, pair, cluster.get_slot());
+        let hash = forgery.guarantee.package_hash();
+        FaultyPeer::start(cluster, pair[0]).distribute(Route::Push, &[forgery]).await;
+        cluster.restart([pair[0]]).await;
+        (0..4).for_each(|host| cluster.stall_replies(host, &[kind::CHECK_REPEATED_HASHES]));
+        let mut follower = resume_from(cluster, &create_cursor(cluster, None));
+        assert_eq!(collect_hashes(cluster, &mut follower, 40).await, []);
+        cluster.hosts.iter().for_each(|host| host.behavior.lock().rewrite = None);
+        follower = resume_from(cluster, follower.cursor());
+        assert_eq!(collect_hashes(cluster, &mut follower, 10).await, [hash]);
+    });
+}
+
 /// Makes every validator send an undecodable reply on the streams of `kinds`.
 fn corrupt_replies(cluster: &Cluster, kinds: &'static [u8]) {
     for host in 0..cluster.parameters().validator_count {

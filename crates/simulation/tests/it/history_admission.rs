@@ -17,7 +17,9 @@ use coreguard_protocol::{
     Slot, VerifiedGuarantee, codec,
     messages::{GuaranteeKey, GuaranteeLookup, ListResponse, kind},
 };
-use coreguard_simulation::{Cluster, ClusterConfig, FaultyPeer, HostIndex, RepeatedKey, Route};
+use coreguard_simulation::{
+    Cluster, ClusterConfig, FaultyPeer, Forgery, HostIndex, RepeatedKey, Route,
+};
 use coreguard_store::FileSystem;
 use futures::future::join_all;
 
@@ -70,6 +72,18 @@ fn three_retired_keys_cannot_confirm_a_late_guarantee() {
     check_late_guarantee_of_retired_keys(3);
 }
 
+/// Returns how many of `forgeries` have a shard on the disk of each of `hosts`.
+fn count_stored_shards(
+    cluster: &Cluster,
+    hosts: &[HostIndex],
+    forgeries: &[Forgery],
+) -> Vec<usize> {
+    let count_shards = |&host: &HostIndex| {
+        forgeries.iter().filter(|each| has_stored_shard(cluster, host, &each.guarantee)).count()
+    };
+    hosts.iter().map(count_shards).collect()
+}
+
 /// The pair pushes a different quota of reports to each of three disjoint pairs of honest validators.
 /// With its own two confirmations, each report has V / 3 + 1.
 #[test]
@@ -93,19 +107,7 @@ fn confirmation_does_not_multiply_the_quota_of_a_guarantor_group() {
         }
         cluster.wait_slots(60).await;
 
-        let client = cluster.create_client();
-        let mut shard_counts = vec![0; cluster.hosts.len()];
-        for forgery in &forgeries {
-            for host in cluster.list_assurers(&client, &forgery.guarantee).await {
-                shard_counts[usize::from(host)] += 1;
-            }
-        }
-        // A validator also stores the reports that a quorum has admitted without it.
-        let max_count = QUOTA * honest_hosts.len() / (cluster.parameters().quorum() - pair.len());
-        assert!(
-            shard_counts.iter().all(|&count| count <= max_count),
-            "shard_counts = {shard_counts:?}, with QUOTA = {QUOTA} and max_count = {max_count}"
-        );
+        assert_eq!(count_stored_shards(cluster, &honest_hosts, &forgeries), [QUOTA; 7]);
     });
 }
 
@@ -327,7 +329,7 @@ fn check_quota_with_five_holders(has_successor: bool) {
     run_with(ClusterConfig { epoch_count: 1, ..ClusterConfig::new(1, 9) }, async |cluster| {
         let (template, pair, slot) =
             (prepare_small(cluster, 0), cluster.get_pair(0), cluster.get_slot());
-        let mut hosts = Vec::from_iter(cluster.list_hosts().filter(|host| !pair.contains(host)));
+        let hosts = Vec::from_iter(cluster.list_hosts().filter(|host| !pair.contains(host)));
         if has_successor {
             let successor = cluster.replace_validator(hosts[6], 100);
             cluster.publish_schedule().await;
@@ -348,14 +350,12 @@ fn check_quota_with_five_holders(has_successor: bool) {
         }
         cluster.wait_slots(60).await;
 
-        let (client, mut shard_counts) = (cluster.create_client(), vec![0; cluster.hosts.len()]);
-        for forgery in &forgeries {
-            for host in cluster.list_assurers(&client, &forgery.guarantee).await {
-                shard_counts[usize::from(host)] += 1;
-            }
+        assert_eq!(count_stored_shards(cluster, &hosts, &forgeries), [QUOTA; 7]);
+        if has_successor {
+            // It also takes over the last batch, which only its predecessor has.
+            let counts = count_stored_shards(cluster, &[9], &forgeries[..2 * QUOTA]);
+            assert!((1..=QUOTA).contains(&counts[0]), "the successor stores {counts:?}");
         }
-        hosts.retain(|&host| shard_counts[usize::from(host)] > QUOTA);
-        assert!(hosts.is_empty(), "the quota is exceeded: shard_counts = {shard_counts:?}");
     });
 }
 
@@ -367,6 +367,47 @@ fn reports_just_below_two_thirds_stay_within_the_quota() {
 #[test]
 fn replacement_does_not_multiply_the_quota_of_a_guarantor_group() {
     check_quota_with_five_holders(true);
+}
+
+/// In `epoch`, a pair pushes a different quota of reports to each other host. Host 6 takes over from host 0
+/// in epoch 1.
+fn check_quotas_of_one_index(epoch: u32, expected_counts: [usize; 2]) {
+    run_with(ClusterConfig { epoch_count: 1, ..ClusterConfig::new(1, 6) }, async |cluster| {
+        let successor = cluster.replace_validator(0, 100);
+        cluster.publish_schedule().await;
+        cluster.restart([successor]).await;
+        cluster.wait_for_slot(cluster.parameters().get_epoch_start(epoch) + 8).await;
+        let core = (0..2).find(|&core| !cluster.get_guarantors(core).contains(&0)).unwrap();
+        let (template, pair, slot) =
+            (prepare_small(cluster, core), cluster.get_pair(core), cluster.get_slot());
+        let (peers, mut forgeries) =
+            (pair.map(|host| FaultyPeer::start(cluster, host)), Vec::new());
+        for host in cluster.list_running_hosts() {
+            let batch = Vec::from_iter(
+                (0..QUOTA).map(|_| cluster.forge(&template, RepeatedKey::SegmentsRoot, pair, slot)),
+            );
+            join_all(batch.iter().map(|forgery| peers[0].push_shard(host, forgery))).await;
+            forgeries.extend(batch);
+        }
+        for peer in &peers {
+            peer.distribute(Route::Listing, &forgeries).await;
+        }
+        cluster.wait_slots(40).await;
+        for (host, expected) in [0, successor].into_iter().zip(expected_counts) {
+            let reports = forgeries.iter().map(|forgery| forgery.guarantee.report_hash());
+            assert_eq!(cluster.select_stored(host, reports).len(), expected, "host {host}");
+        }
+    });
+}
+
+#[test]
+fn successor_inherits_a_quota_and_its_predecessor_does_not() {
+    check_quotas_of_one_index(0, [QUOTA, 2 * QUOTA]);
+}
+
+#[test]
+fn successor_inherits_no_quota_of_its_own_term() {
+    check_quotas_of_one_index(1, [QUOTA; 2]);
 }
 
 /// One group uses its quota, and the next signs one more report with the same anchor. Three of six

@@ -133,7 +133,7 @@ async fn restart_without_blocks(cluster: &mut Cluster) {
 }
 
 /// Returns whether `host` confirms its shard of `forgery` to a client, and whether it assures it.
-async fn ask_for_shard(cluster: &mut Cluster, host: HostIndex, forgery: &Forgery) -> [bool; 2] {
+pub async fn ask_for_shard(cluster: &mut Cluster, host: HostIndex, forgery: &Forgery) -> [bool; 2] {
     let (client, position) = (cluster.create_client(), ListPosition::from(&forgery.guarantee));
     let (positions, report_hash) = (codec::encode(&position), codec::encode(&position.report_hash));
     let held = exchange(client.endpoint(), host, kind::CHECK_SHARDS, &[&positions]).await.unwrap();
@@ -206,6 +206,34 @@ fn report_that_a_third_lack_before_the_first_block_is_repaired_but_never_certifi
             assert_eq!(status.ledger.pending_count, 1);
             assert_eq!(ask_for_shard(cluster, host, &forgery).await, [false; 2]);
         }
+    });
+}
+
+#[test]
+fn report_that_is_unclaimed_before_the_first_block_is_quarantined_for_a_rollback() {
+    run_ledger(async |cluster| {
+        restart_without_blocks(cluster).await;
+        let host = *list_non_guarantors(cluster, 0).last().unwrap();
+        cluster.kill([host]);
+        let (template, pair) = (prepare_small(cluster, 0), cluster.get_pair(0));
+        let forgery = cluster.forge(&template, RepeatedKey::ErasureRoot, pair, cluster.get_slot());
+        let peer = FaultyPeer::start(cluster, pair[0]);
+        join_all(
+            cluster
+                .list_running_hosts()
+                .into_iter()
+                .take(5)
+                .map(|host| peer.push_shard(host, &forgery)),
+        )
+        .await;
+        cluster.wait_for_slot(cluster.parameters().get_settled_slot(cluster.get_slot()) + 1).await;
+        cluster.restart([host]).await;
+        cluster.wait_slots(10).await;
+        assert!(cluster.get_host(host).get_status().unwrap().store.record_count > 0);
+        cluster.kill([host]);
+        cluster.wait_slots(1).await;
+        let saved = cluster.open_store(host).files().read_state("quarantined-reports").unwrap();
+        assert_eq!(saved.unwrap(), codec::encode(&vec![ListPosition::from(&forgery.guarantee)]));
     });
 }
 
@@ -287,7 +315,7 @@ fn votes_after_an_undecodable_record_are_replayed() {
 }
 
 /// Makes `hosts` send none of the ledger's requests, or all of them again.
-fn set_ledger_muted(cluster: &Cluster, hosts: impl Iterator<Item = HostIndex>, is_muted: bool) {
+pub fn set_ledger_muted(cluster: &Cluster, hosts: impl Iterator<Item = HostIndex>, is_muted: bool) {
     for host in hosts {
         cluster.get_host(host).behavior.lock().rewrite = Some(Box::new(move |context, message| {
             (!is_muted || context.kind != kind::LEDGER || !context.is_initiator).then_some(message)

@@ -209,27 +209,40 @@ fn recovery_ends_a_halt_during_which_the_voters_were_replaced_and_stopped() {
     });
 }
 
-/// Sends `hosts` a block of the first authority key on the head of host 0, with a time that is `lead`
-/// ahead, and returns their refusals.
 async fn offer_authority_block(
     cluster: &Cluster,
     operator: &Operator,
     hosts: Range<HostIndex>,
     lead: Duration,
 ) -> Vec<Option<Reason>> {
+    offer_authority_blocks(cluster, operator, hosts, lead, 1).await
+}
+
+/// Sends `hosts` blocks of the first authority key on the head of host 0, with a time that is `lead`
+/// ahead, and returns their refusals.
+async fn offer_authority_blocks(
+    cluster: &Cluster,
+    operator: &Operator,
+    hosts: Range<HostIndex>,
+    lead: Duration,
+    block_count: usize,
+) -> Vec<Option<Reason>> {
     let (client, ..) = operator.prepare_process(cluster).await;
     let request = codec::encode(&Request::GetUpdate(Default::default(), Default::default()));
     let reply = exchange(client.endpoint(), 0, kind::LEDGER, &[&request]).await.unwrap();
     let Ok(Update::Snapshot(snapshot)) = codec::decode(&reply[0]) else { panic!("no snapshot") };
-    let state = snapshot.load(Arc::new(client.network().clone())).unwrap();
+    let mut state = snapshot.load(Arc::new(client.network().clone())).unwrap();
     let forged = Schedule::new(client.network().clone());
     append_signed(&forged, 1_000, |_| {});
-    let (time, records) = (client.clock().now() + lead, forged.get_records(2, 1));
-    let block = state.create_authority_block(time, records).unwrap();
+    let (time, mut records) = (client.clock().now() + lead, forged.get_records(2, 1));
     let key = development::get_authority_seed().derive_signing_key();
-    let request = codec::encode(&Request::Recover(vec![
-        CertifiedBlock::sign_as_authority(block, &key).into(),
-    ]));
+    let blocks = (0..block_count).map(|_| {
+        let block = state.create_authority_block(time, std::mem::take(&mut records)).unwrap();
+        let block = CertifiedBlock::sign_as_authority(block, &key);
+        state.commit_authority_block(&block).unwrap();
+        Arc::new(block)
+    });
+    let request = codec::encode(&Request::Recover(blocks.collect()));
     let mut reasons = Vec::new();
     for host in hosts {
         let reply = exchange(client.endpoint(), host, kind::LEDGER, &[&request]).await;
@@ -268,6 +281,27 @@ fn validator_that_missed_a_rotation_refuses_the_retired_keys_block() {
         let reasons = offer_authority_block(cluster, &operator, 0..1, Duration::ZERO).await;
         assert_eq!(reasons, [Some(Reason::NotSynced)]);
         assert_eq!(get_schedule(cluster, 0).end_epoch(), 2);
+    });
+}
+
+#[test]
+fn series_of_authority_blocks_hides_no_final_block() {
+    run_recovery(async |cluster, operator| {
+        cluster.wait_slots(2).await;
+        cluster.kill([0]);
+        cluster.wait_slots(8).await;
+        cluster.get_host(0).behavior.lock().rewrite = Some(Box::new(|context, message| {
+            let is_fetch = context.kind == kind::LEDGER
+                && context.is_initiator
+                && matches!(codec::decode(&message), Ok(Request::GetUpdate(..)));
+            (!is_fetch).then_some(message)
+        }));
+        cluster.restart([0]).await;
+        cluster.wait_slots(1).await;
+        let height = get_head(cluster, 0).height;
+        assert!((height + 2..height + 16).contains(&get_head(cluster, 1).height));
+        let reasons = offer_authority_blocks(cluster, &operator, 0..1, Duration::ZERO, 16).await;
+        assert_eq!(reasons, [Some(Reason::NotSynced)]);
     });
 }
 

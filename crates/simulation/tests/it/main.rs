@@ -37,6 +37,7 @@ mod ledger_events;
 mod ledger_halts;
 mod ledger_reads;
 mod ledger_recovery;
+mod ledger_terms;
 mod outcomes;
 mod overload;
 mod parents_in_flight;

@@ -219,7 +219,9 @@ fn check_handover_of_invalid_encoding(epoch: EpochIndex, outage_slots: Slot) {
         let forgery = cluster.forge(&package, RepeatedKey::SegmentsRoot, pair, cluster.get_slot());
         let peer = FaultyPeer::start(cluster, pair[0]);
         for host in (0..6).filter(|&host| host != pair[0]) {
-            peer.push_shard(host, &forgery).await.unwrap();
+            let is_assured = peer.push_shard(host, &forgery).await.is_some();
+            assert_eq!(is_assured, cluster.get_holder(host, cluster.get_slot()) == host);
+            assert!(has_stored_shard(cluster, host, &forgery.guarantee));
         }
         drop(peer);
         cluster.restart([pair[0]]).await;
