@@ -60,6 +60,10 @@ struct State {
     /// network's time. A quorum can then agree on floors from disks, which are up to a slot old.
     /// A start with no clock behind resets it.
     has_old_floors: bool,
+    /// How far earlier outages may have set the validators' time back.
+    max_time_lag: Duration,
+    /// The start of the outage in progress, which may set it back by its length.
+    outage_start: Option<Instant>,
     /// Whether a host has falsified its answer to whether a package hash repeats.
     has_false_repetition: bool,
     /// When a fault last damaged each shard.
@@ -142,6 +146,19 @@ impl Observer {
 
     pub(crate) fn has_false_repetition(&self) -> bool {
         self.state.lock().has_false_repetition
+    }
+
+    /// Notes whether more than two thirds of the validators cannot supply the network's time, while the
+    /// wall clocks are behind it. `time_lag` is how far a quorum that signs is behind.
+    pub(crate) fn record_outage(&self, is_outage: bool, time_lag: Option<Duration>) {
+        let mut state = self.state.lock();
+        if is_outage {
+            state.outage_start.get_or_insert_with(Instant::now);
+        } else if let Some(start) = state.outage_start.take() {
+            state.max_time_lag += start.elapsed();
+        } else if let Some(time_lag) = time_lag {
+            state.max_time_lag = state.max_time_lag.min(time_lag);
+        }
     }
 
     pub(crate) fn set_old_floors(&self, has_old_floors: bool) {
@@ -302,9 +319,11 @@ impl Probe {
             window.contains(&slot) && index.is_some()
         };
         // A validator whose wall clock is behind follows its floor, which is within the skew.
-        let floor_age = match self.observer.state.lock().has_old_floors {
-            true => schedule.parameters().slot_duration(),
-            false => Duration::ZERO,
+        let floor_age = {
+            let state = self.observer.state.lock();
+            schedule.parameters().slot_duration() * u32::from(state.has_old_floors)
+                + state.max_time_lag
+                + state.outage_start.map_or(Duration::ZERO, |start| start.elapsed())
         };
         let (wall_time, network_time) = (self.clock.now(), self.network_clock.now());
         let [first_slot, slot] = match wall_time < network_time {

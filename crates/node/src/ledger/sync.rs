@@ -21,6 +21,7 @@ const CONCURRENT_POLL_COUNT: usize = 32;
 /// How long a start waits for a head that fewer than a third claim. It matters only if more disks are
 /// lost than the ledger tolerates, and faulty validators can always cause it.
 const MINORITY_WAIT: Duration = Duration::from_secs(2);
+const PREDECESSOR_WARNING_INTERVAL: Duration = Duration::from_secs(30);
 
 impl Ledger {
     pub(super) async fn synchronize(self: Arc<Self>) {
@@ -99,6 +100,7 @@ impl Ledger {
         let (chain, endpoint) = (&self.handles.peers.chain, &self.handles.peers.endpoint);
         let (parameters, mut rng) = (chain.parameters(), chain.create_rng("ledger poll"));
         let (mut claims, mut deadline) = (BTreeMap::<Public, Position>::new(), None);
+        let mut warning_time = Instant::now() + PREDECESSOR_WARNING_INTERVAL;
         loop {
             let slot = parameters.get_slot(chain.agreement.wait_for_steady_time().await);
             let epoch = chain.get_latest_epoch(parameters.get_epoch_index(slot));
@@ -125,7 +127,8 @@ impl Ledger {
             drop(replies);
 
             let reached_count = count_reached(&claims);
-            if reached_count >= parameters.quorum() && self.check_predecessor_head(slot).await {
+            let has_quorum = reached_count >= parameters.quorum();
+            if has_quorum && self.check_predecessor_head(slot).await {
                 let deadline = *deadline.get_or_insert(Instant::now() + MINORITY_WAIT);
                 let mut holdings = self.get_view().holdings.lock();
                 if (reached_count == claims.len() || Instant::now() >= deadline)
@@ -135,6 +138,15 @@ impl Ledger {
                     let _ = self.commands.send(Command::Wake);
                     return;
                 }
+            } else if has_quorum
+                && Instant::now() >= warning_time
+                && self.find_predecessor().flatten().is_some()
+            {
+                tracing::warn!(
+                    "waiting for the ledger's head of this validator's predecessor; if that is lost, set \
+                     lost_predecessor"
+                );
+                warning_time = Instant::now() + PREDECESSOR_WARNING_INTERVAL;
             }
             let position = self.get_position();
             let ahead = Vec::from_iter(
