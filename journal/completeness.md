@@ -77,4 +77,4 @@ Each of eight mechanisms was disabled in turn, and its test failed: the mark on 
 | `overload::floods::memory` | It expects 39 open stream kinds in place of 40, and floods CE 226 too. |
 | `test_complete_without_late_certificate.py`, `test_liar_counts_twice_against_certification.py` | The first keeps the holders' disks, since the ledger drops the package otherwise. The second's liar falsifies CE 208 and 232 in place of CE 214 and 239. |
 | The random simulation's `unsynced_slot_count` and release checks | They no longer excuse a group over its quota. |
-| The random simulation's quota check | Every successor may store two quotas, also one whose term began before the episode (seed 920006). |
+| The random simulation's quota check | Every successor could store two quotas, also one whose term began before the episode (seed 920006). That hid [a fault](gate-seeds.md), and the check is strict again. |

@@ -155,7 +155,7 @@ The code changed between the batches, so they do not replace the 2,000 seeds of 
 
 **The gate does not hold.** 2,000 new seeds have not run since these fixes, and the ledger's CPU time was not reduced.
 
-- Seed 920006 stores two quotas on one host. Its cause was not found.
+- Seed 920006 stores two quotas on one host. [The later seeds](gate-seeds.md) show two causes of that.
 - The four changes of checks above have had no second reader, except that of the quota.
 - The tests in `simulation/tests/it/ledger.rs` were not run without their fixes. 22 mutations cover the rules in `crates/ledger`, and the others last ran before the switch.
 - None of these runs had real validators of 0.3.0, and the flood and the suspects never ran on a network.

@@ -59,25 +59,25 @@ Only reports before the first block became unclaimed. After a rollback, 0.3.0 ca
 
 ### 8. A head that is not confirmed has lasting effects
 
-Found by reading. **Not fixed.**
+Found by reading. **Fixed:** see [the traced seeds](../gate-seeds.md#findings-of-the-review).
 
 `custody/certified.rs` extends the coverage, stores guarantees and clears unclaimed reports by any head. `request_assurance` grants a certified entry before the start poll ends. A quorum of retired keys can sign such a head for a validator that has been away. Also, `get_deleting_head` bounds `retained_start` by the clock, but not `history_start`.
 
 ### 9. `confirm_halt` compares with the wrong height
 
-Found by reading. **Not fixed.**
+Found by reading. **Fixed:** see [the traced seeds](../gate-seeds.md#findings-of-the-review).
 
 `ledger/authority.rs` accepts a voter whose height is at most that of the last authority block. Sixteen such blocks thus hide sixteen final ones. The bound should be the halted height plus one. It needs the key that was the authority at the halted head.
 
 ### 10. A key that returns at another index states its old shards as held
 
-Found by reading. **Not fixed.**
+Found by reading. **Fixed:** see [the traced seeds](../gate-seeds.md#findings-of-the-review).
 
 `is_held` (`custody/entries.rs`) accepts any shard index. For entries of its earlier term that are still undecided, that index counts as one fault.
 
 ### 11. A rollback to 0.3.0 claims unclaimed shards
 
-Found by reading. **Not fixed.**
+Found by reading. **Fixed:** see [the traced seeds](../gate-seeds.md#findings-of-the-review).
 
 That release does not read `unclaimed-reports`. The documented limit covers only a validator that has voted, but such shards can be stored before the first block. It needs liars, because an expired report has at most 340 correct holders.
 

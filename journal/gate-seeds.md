@@ -1,0 +1,57 @@
+# The seeds that failed the ledger's gate
+
+12 of 2,000 seeds failed after [the switch](ledger-switch.md). This page has their causes, and those of every later failure. All runs are of the random simulation, in a release build without LTO on a shared host.
+
+## Method
+
+`RUST_LOG=coreguard_simulation=debug` now prints each final block, event, stored shard and assurance with its host. With that, one `grep` for a report's hash shows its history. A fix changes what a seed does, so a seed that passes afterwards proves little, and each fault of the product has a test of its own.
+
+## Faults of the product
+
+| Seeds | Violation | Cause | Fix | Test |
+|---|---|---|---|---|
+| 930304 | Invariant 2 | A replaced key stores shards for one more epoch, and assured a report that was anchored after its term. Its successor inherits only earlier ones, and denied it. | A key assures and confirms no uncertified report after its term. | `replaced_validator_assures_no_report_that_its_successor_may_deny` |
+| 930241, 930472, 931073, 931236, 931605, 931633, 940128, 940200 | Two quotas on a first holder | The list of predecessors had every other key of the index. So a replaced validator inherited a second quota from its successor. | Only earlier keys count. | `successor_inherits_a_quota_and_its_predecessor_does_not` |
+| 920006, by its symptom | Two quotas on a successor of an earlier epoch | It inherited a second quota of its own term, which no predecessor can have assured. | The second quota covers only the predecessor's term. | `successor_inherits_no_quota_of_its_own_term` |
+| 930308, 930998, 931752, 931770, 940092 | `follow` skips certified reports | All were forgeries with a unique package hash. If too few validators answered whether a hash repeats, the follower compared the report with its bundle, and omitted it. So an outage changed its output. | It asks again until two thirds have answered. | `outage_of_the_repetition_check_omits_no_certified_report` |
+| 942260 | `complete_anchor_end` passes a package with a receipt | The package was pending, and one of its 342 correct holders was a predecessor that was down. Its successor's denial completed two thirds. | An index denies only if each earlier key that is still needed does too. | `denial_of_a_successor_completes_no_slot_while_its_predecessor_is_down` |
+
+In 930304 no receipt could have had that assurance, because a certificate's epoch is never before the guarantee's. The node's review had dismissed the case for that reason. But a confirmation names no epoch, and a client with a slow clock asks the replaced keys. So the product changed, and the check did not.
+
+Four of these five faults are one mistake: a rule spoke of a *validator* where it had to distinguish the keys of an index.
+
+## Faults of the checks
+
+| Seeds | The check | Why it was wrong | Now |
+|---|---|---|---|
+| 930821 | Invariant 4 counted the holders whose append had succeeded. | A power loss failed an append that had reached the disk, and the next start found the shard. | The start's scan reports it too. The seed passes with the same digest of all messages. |
+| 942182 | Invariant 8 waited 40 slots only for receipts whose assurers it had observed, and required all others at once. | A receipt with assurances of faulty peers was pending between two listings, five blocks after a halt. | One wait of 40 slots covers both. |
+| 942405 | P1 allowed the validators' time to lag by one slot. | Eight of nine validators were down or had wrong clocks twice, and each outage cost 3 to 5 s. The guarantees allow an outage's length, and [no rule can do better](bugs/outage-shortens-time-offset.md). | It allows the length of each outage of more than two thirds. Once a quorum signs again, the allowance shrinks to the measured lag, and never grows without another outage. |
+| None | `follow` had to return each certified forgery with a unique hash. | See below. | It may omit one only in a run in which a host has falsified its answer to CE 219. |
+
+Suppose that one validator claims a repetition, 681 deny it and 341 are silent. If the silent ones are faulty, the claim is true and the follower must omit the false report, or it returns a hash twice. If they are down and the claim is a lie, it sees the same. Waiting is no way out, since colluders could then end every follower with `ExpiredCursor`. A report that matches its package is returned in both cases, and the check still requires that.
+
+Two checks became stricter.
+
+- **The quota.** Every successor could store two quotas. Now a host may exceed one only by reports of its predecessor's term that its predecessor stores, and those are limited to one quota too. Three tests counted assurances, which a pending entry no longer gets. They now count the shards on disk, and require exactly one quota.
+- **Invariant 8** exempted every forgery that contradicts its shards. It now does so only after a fault has destroyed an assurer's shard of it.
+
+## Findings of the review
+
+These are findings 8 to 11 of [the node's review](bugs/review-of-the-switch-node-leads.md).
+
+| Finding | Fix | Test |
+|---|---|---|
+| An unconfirmed head has lasting effects. | Before the start poll, a head counts only if at most a third of its voters are retired. `history_start` is bounded by the clock too. | `head_that_retired_keys_can_forge_confirms_no_shard_before_the_start_poll` |
+| Sixteen authority blocks hide sixteen final ones. | A voter counts only if its head is not after the halted one, or is one of those blocks by its hash. | `series_of_authority_blocks_hides_no_final_block` |
+| A key at another index states its old shards. | Only a shard of the present index is held. | `key_that_returns_at_another_index_does_not_confirm_its_earlier_shard` |
+| A rollback claims unclaimed shards. | Before the first block, they are also written to the quarantine file of 0.3.0. | `report_that_is_unclaimed_before_the_first_block_is_quarantined_for_a_rollback` |
+
+Requiring the start poll for every head would have been simpler. But that poll needs a quorum, so with a third down a restarted validator would never sync. The review proposed the halted height plus one as the bound for authority blocks. That would not count the voters that have already taken them, so later ones could not follow.
+
+No test has a head that is really forged, and none runs a binary of 0.3.0 on the quarantine file. A validator that stays up but cut off while a quorum of keys retires still trusts its earlier poll.
+
+## Ranges
+
+| Code | Seeds run | Failures |
+|---|---|---|
