@@ -1,6 +1,6 @@
 //! Finds one statement that a quorum can sign although their own statements all differ.
 //!
-//! Guarantors cause that by sending each report to other voters. A quorum's own statements then need
+//! Shards that arrive late cause that, and so do guarantors that send each report to other voters. A quorum's own statements then need
 //! single signatures, which delay the block or exceed it. A weaker statement is always safe to sign.
 
 use std::collections::BTreeSet;
@@ -9,8 +9,12 @@ use itertools::Itertools;
 
 use crate::{Claim, State, Statement, statement::Tally};
 
-/// With undecided new entries on more cores, the cause is not a flood, and single signatures decide more.
+/// If entries of more cores would be left out a second time, the cause is neither a flood nor late
+/// shards, and single signatures decide more.
 const MAX_DEFERRED_CORE_COUNT: usize = 8;
+/// New entries of one part in this many of the cores may be left out. They then wait for one block,
+/// which is no longer than the leader would take to send all single signatures to every voter.
+const DEFERRED_CORES_DIVISOR: usize = 2;
 /// One in this many of the voters beyond a quorum may fail to sign.
 const RESERVE_DIVISOR: usize = 8;
 
@@ -55,7 +59,8 @@ pub(crate) fn find_common_statement(
     let surplus = support_counts.iter().sum::<usize>().checked_sub(parameters.quorum())?;
     let mut spare_count = surplus - surplus.div_ceil(RESERVE_DIVISOR);
     let (mut claims, mut lagging_cores) = (tally.claims, vec![false; core_count]);
-    let mut deferred_cores = BTreeSet::new();
+    // By the entries' retry count.
+    let mut deferred_cores = [BTreeSet::new(), BTreeSet::new()];
     for Part { core, entry_index, dissenters } in parts {
         let lost_count: usize = dissenters.iter().map(|&index| support_counts[index]).sum();
         if lost_count <= spare_count {
@@ -63,14 +68,20 @@ pub(crate) fn find_common_statement(
             dissenters.into_iter().for_each(|index| support_counts[index] = 0);
         } else if let Some(index) = entry_index {
             claims[index] = Claim::Unknown;
-            deferred_cores.extend(state.is_newly_listed(&listed[index]).then_some(core));
+            if let Some(retry_count @ ..=1) = state.get_retry_count(&listed[index]) {
+                deferred_cores[usize::from(retry_count)].insert(core);
+            }
         } else {
             lagging_cores[core] = true;
         }
     }
     let supporters = support_counts.iter().positions(|&count| count > 0).map(|i| statements[i].0);
     let lagging = supporters.filter(|each| each.lagging_cores.iterate_values().contains(&true));
-    (deferred_cores.len() <= MAX_DEFERRED_CORE_COUNT).then(|| Statement {
+    let [new_count, retried_count] = deferred_cores.map(|cores| cores.len());
+    let is_acceptable = new_count
+        <= MAX_DEFERRED_CORE_COUNT.max(core_count / DEFERRED_CORES_DIVISOR)
+        && retried_count <= MAX_DEFERRED_CORE_COUNT;
+    is_acceptable.then(|| Statement {
         claims: claims.into_iter().collect(),
         lagging_cores: lagging_cores.into_iter().collect(),
         sealed_end: lagging.map(|each| each.sealed_end).min().unwrap_or(state.get_settled_end()),

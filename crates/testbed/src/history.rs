@@ -59,7 +59,26 @@ pub enum ValidatorEvent {
     /// Something happened in a lottery.
     Ticket(TicketEvent),
     /// A block became the validator's head, in `round`. It certifies these packages.
-    BlockFinal { height: u64, hash: Hash, round: u32, certified: Vec<PackagePrefix> },
+    BlockFinal {
+        height: u64,
+        hash: Hash,
+        round: u32,
+        shape: BlockShape,
+        certified: Vec<PackagePrefix>,
+    },
+}
+
+/// What explains the time that a block has taken.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode, Serialize, Deserialize)]
+pub struct BlockShape {
+    /// From the block's own time until the validator had it as its head.
+    pub age_ms: u64,
+    /// The entries that it lists.
+    pub entry_count: u32,
+    /// The entries that it certifies.
+    pub certified_count: u32,
+    /// The bytes of its statements, which the leader sends to every voter.
+    pub statements_len: u32,
 }
 
 /// A counter, or a stage and its duration in microseconds.

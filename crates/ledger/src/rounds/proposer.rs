@@ -87,8 +87,9 @@ impl Proposer {
         let aggregated_count: usize = aggregated.filter(|&count| count >= MIN_AGGREGATE_SIZE).sum();
         let lens = (self.statements.iter())
             .map(|(statement, signers)| statement.encoded_size() + SIGNER_LEN * signers.len());
+        let is_new = |entry| state.get_retry_count(entry) == Some(0);
         aggregated_count + MAX_SINGLE_SIGNATURES < state.parameters().quorum()
-            && (state.get_listed_entries().iter().any(|entry| state.is_newly_listed(entry))
+            && (state.get_listed_entries().iter().any(is_new)
                 || lens.sum::<usize>() > MAX_STATEMENTS_LEN)
     }
 

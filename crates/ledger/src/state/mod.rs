@@ -205,10 +205,12 @@ impl State {
         self.iterate_entries(range).any(|entry| self.get_status(entry) == Status::Certified)
     }
 
-    /// Returns whether `entry` is pending, and only one block has listed it.
-    pub(crate) fn is_newly_listed(&self, entry: &Entry) -> bool {
-        let registration = self.entries.registrations.get(entry);
-        matches!(registration, Some(Registration::Pending { retry_count: 0, .. }))
+    /// Returns how many blocks have listed `entry` again, up to a limit, if it is pending.
+    pub(crate) fn get_retry_count(&self, entry: &Entry) -> Option<u8> {
+        match self.entries.registrations.get(entry)? {
+            Registration::Pending { retry_count, .. } => Some(*retry_count),
+            Registration::Certified | Registration::Dropped => None,
+        }
     }
 
     /// Returns the number of entries in the state.

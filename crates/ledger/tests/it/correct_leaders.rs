@@ -5,7 +5,7 @@ use std::{collections::VecDeque, ops::Range, time::Duration};
 use coreguard_ledger::{
     CertifiedBlock, Envelope, MAX_LISTED_ENTRIES, Message, Recipient, State, Status, VoterSignature,
 };
-use coreguard_protocol::{CoreIndex, Slot, ValIndex};
+use coreguard_protocol::{CoreIndex, Slot, ValIndex, codec::Encode};
 
 use crate::{
     fixture::{Fixture, SLOT_MS, create_entry},
@@ -205,4 +205,21 @@ fn slewed_clocks_do_not_shorten_retention() {
     let lifetime = cluster.fixture.network.parameters().get_expiry_slot(0);
     let elapsed = cluster.now.as_secs() as Slot;
     assert!((lifetime..lifetime + 8).contains(&elapsed), "{elapsed} s, not {lifetime} s");
+}
+
+#[test]
+fn proposal_names_each_held_entry_by_about_four_bytes() {
+    let mut cluster = Cluster::new(6, 1 << 20, true);
+    cluster.finalize_block(|_, _| {});
+    for (core, anchor_slot) in [(0, START_SLOT), (0, START_SLOT - 2), (1, START_SLOT - 1)] {
+        cluster.store_shards(core, anchor_slot, 0..200);
+    }
+    let mut proposal_len = 0;
+    let block = cluster.finalize_block(|_, message| match message {
+        Message::Proposal(proposal) => proposal_len = proposal.encoded_size(),
+        Message::GetEntries(..) | Message::GetBlock(_) => panic!("a voter lacks an entry"),
+        _ => {}
+    });
+    assert_eq!(block.block.body.entries.len(), 600);
+    assert!(proposal_len < 4 * 600 + 600, "the proposal has {proposal_len} bytes");
 }

@@ -1,6 +1,6 @@
-//! One real leader among 1,023 voters, to which colluding guarantors have sent different reports.
+//! One real leader among 1,023 voters, which hold different shards.
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 use coreguard_ledger::{
     Ballot, Block, Body, Claim, Contribution, Entry, Envelope, Height, Message, SignedStatement,
@@ -17,9 +17,10 @@ use crate::{
 
 const QUORUM: ValIndex = 683;
 const FLOODED_CORE_COUNT: u16 = 8;
+const LATE_CORES: Range<u16> = 200..260;
 
 /// Makes `node` lead a round, and finalizes its proposal. Each report of a flooded core has reached a
-/// random quarter of the voters, and each other report has reached all. The first
+/// random quarter of the voters, each one of `LATE_CORES` 95%, and each other one all. The first
 /// `silent_count` voters do not sign a common statement.
 fn lead_round(
     fixture: &Fixture,
@@ -37,7 +38,10 @@ fn lead_round(
     let mut statements = Vec::new();
     for (index, secret) in fixture.secrets.iter().enumerate().skip(1) {
         let draw_claim = |entry: &Entry| {
-            let is_held = entry.core >= FLOODED_CORE_COUNT || rng.random_bool(0.25);
+            let is_held = match entry.core {
+                ..FLOODED_CORE_COUNT => rng.random_bool(0.25),
+                core => !LATE_CORES.contains(&core) || rng.random_bool(0.95),
+            };
             if is_held { Claim::Held } else { Claim::Denied }
         };
         let statement = Statement {
@@ -85,11 +89,19 @@ fn lead_round(
 
 /// Returns a leader whose head at `height` lists a flood and the returned entry.
 fn create_leader(fixture: &Fixture, height: Height) -> (Node, Entry) {
-    let mut node = Node::new(fixture, 0, false);
-    node.replica.advance(&node.host);
     let entry = create_entry(FLOODED_CORE_COUNT, 100, 0);
     let flood = (0..FLOODED_CORE_COUNT).flat_map(|core| (0..64).map(move |n| (core, n)));
     let entries = flood.map(|(core, number)| create_entry(core, 100, number)).chain([entry]);
+    (create_listing_leader(fixture, height, entries), entry)
+}
+
+fn create_listing_leader(
+    fixture: &Fixture,
+    height: Height,
+    entries: impl Iterator<Item = Entry> + Clone,
+) -> Node {
+    let mut node = Node::new(fixture, 0, false);
+    node.replica.advance(&node.host);
     for block_height in 1..=height {
         let origin = (block_height == 1).then(|| fixture.origin.clone());
         let entries = entries.clone().filter(|_| block_height == height).collect();
@@ -98,7 +110,7 @@ fn create_leader(fixture: &Fixture, height: Height) -> (Node, Entry) {
         node.replica.import_block(finalize_block(block, QUORUM)).unwrap();
     }
     node.confirm_head();
-    (node, entry)
+    node
 }
 
 #[test]
@@ -140,4 +152,20 @@ fn flood_to_different_voters_delays_no_other_core() {
         listed_entry = new_entry;
     }
     assert!(node.read_state(State::count_pending_entries) <= 512 - 2);
+}
+
+#[test]
+fn late_shards_of_many_cores_delay_only_their_own_entries_and_by_one_block() {
+    let (fixture, rng) = (Fixture::new(1_023, 1 << 20), &mut ChaCha8Rng::seed_from_u64(0));
+    let create_entries = |cores: Range<u16>| cores.map(|core| create_entry(core, 200, 0));
+    let count_certified = |node: &Node, cores| {
+        let statuses = create_entries(cores).map(|entry| node.read_state(|s| s.get_status(&entry)));
+        statuses.filter(|&status| status == Status::Certified).count()
+    };
+    let mut node = create_listing_leader(&fixture, 1, create_entries(100..LATE_CORES.end));
+    node.store_shard(create_entry(99, 200, 0));
+    assert_eq!(lead_round(&fixture, &mut node, rng, 2).body.statements.len(), 1);
+    assert_eq!(count_certified(&node, 100..200), 100);
+    lead_round(&fixture, &mut node, rng, 2);
+    assert_eq!(count_certified(&node, LATE_CORES), LATE_CORES.len());
 }

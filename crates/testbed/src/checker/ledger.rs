@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep};
 use super::{MergedRun, Tally, open_history};
 use crate::{
     cluster::Layout,
-    history::{ValidatorEvent, ValidatorRecord},
+    history::{BlockShape, ValidatorEvent, ValidatorRecord},
     summary::PackageOutcome,
 };
 
@@ -40,6 +40,8 @@ pub struct BlockSighting {
     #[serde_as(as = "Hex")]
     pub hash: Hash,
     pub round: u32,
+    #[serde(default)]
+    pub shape: BlockShape,
     pub run_slot: f64,
     #[serde(skip)]
     pub certified: Vec<PackagePrefix>,

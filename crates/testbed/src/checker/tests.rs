@@ -291,8 +291,14 @@ fn header_lists_the_mtu_first_and_equal_hardware_once() {
 #[test]
 fn ledger_must_have_one_block_per_height_and_certify_each_receipt() {
     let mut summaries = create_summaries("slots = [0, 10]\nin_slot_min = 1");
-    let create_block =
-        |hash| BlockSighting { height: 1, hash, round: 0, run_slot: 0.0, certified: Vec::new() };
+    let create_block = |hash| BlockSighting {
+        height: 1,
+        hash,
+        round: 0,
+        shape: Default::default(),
+        run_slot: 0.0,
+        certified: Vec::new(),
+    };
     summaries.iter_mut().for_each(|summary| summary.blocks.push(create_block([1; 32])));
     summaries[0].packages[0].receipt_hash = Some([7; 32].into());
     assert!(!evaluate_check(&summaries, "invariant 7").0);

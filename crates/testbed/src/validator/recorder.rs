@@ -28,7 +28,7 @@ use parking_lot::Mutex;
 use super::{fault_state::FaultState, shared_index::SharedIndex};
 use crate::{
     checker::get_package_prefix,
-    history::{HistoryReader, ValidatorEvent, ValidatorRecord},
+    history::{BlockShape, HistoryReader, ValidatorEvent, ValidatorRecord},
     tickets::TicketEvent,
     timebase::get_timestamp,
 };
@@ -70,9 +70,17 @@ impl LedgerProbe for Recorder {
 
     fn observe_block(&self, FinalBlock { block, events, .. }: &FinalBlock) {
         let certified = events.iter().filter(|event| event.kind == EventKind::Certified);
+        let (header, body) = (&block.block.header, &block.block.body);
+        let shape = BlockShape {
+            age_ms: (get_timestamp() / 1_000).saturating_sub(header.time_ms),
+            entry_count: body.entries.len() as u32,
+            certified_count: certified.clone().count() as u32,
+            statements_len: body.statements.encoded_size() as u32,
+        };
         self.append(ValidatorEvent::BlockFinal {
-            height: block.block.header.height,
-            hash: block.block.header.compute_hash(),
+            height: header.height,
+            hash: header.compute_hash(),
+            shape,
             round: block.certificate.ballot.round,
             certified: certified
                 .map(|event| get_package_prefix(&event.entry.package_hash))
