@@ -25,8 +25,8 @@ use coreguard_coding::{Allocator, Code, configure_allocator, configure_short_liv
 
 use crate::{
     commands::{
-        audit, commit, demo, fetch, follow, keys, list, network, node, proof, receipt, run, status,
-        submit, tickets, verify,
+        audit, commit, demo, evm, fetch, follow, keys, list, network, node, proof, receipt, run,
+        status, submit, tickets, verify,
     },
     output::Report,
     process::{run_interruptible, start_watchdog},
@@ -65,6 +65,9 @@ enum Command {
     Proof(proof::Args),
     /// Check a receipt or a finality proof, offline unless validators have been replaced
     Verify(verify::Args),
+    /// Deploy, feed or call the contract that verifies finality proofs on an EVM chain
+    #[command(subcommand)]
+    Evm(evm::Command),
     /// List the guaranteed packages of a core
     List(list::Args),
     /// Print each certified package of some cores once, past and then live
@@ -121,6 +124,7 @@ fn run_command(command: Command, is_json: bool) -> Result<Report> {
         Command::Fetch(command) => run_interruptible(fetch::run(command)),
         Command::Proof(args) => run_interruptible(proof::run(args)),
         Command::Verify(args) => run_interruptible(verify::run(args)),
+        Command::Evm(command) => evm::run(command),
         Command::List(args) => run_interruptible(list::run(args, is_json)),
         Command::Follow(args) => follow::run(args, is_json),
         Command::Gateway(args) => commands::gateway::run(args),

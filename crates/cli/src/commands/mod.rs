@@ -4,6 +4,7 @@ pub mod audit;
 pub mod commit;
 pub mod demo;
 pub mod devnet;
+pub mod evm;
 pub mod fetch;
 pub mod follow;
 pub mod gateway;

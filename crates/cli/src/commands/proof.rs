@@ -21,18 +21,27 @@ pub struct Args {
     /// Where to write the proof
     #[arg(long, value_name = "FILE")]
     output: PathBuf,
+    /// Write the short form that the EVM contract takes, without the voters' keys
+    #[arg(long)]
+    evm: bool,
 }
 
-pub async fn run(Args { network, receipt: path, output }: Args) -> Result<Report> {
+pub async fn run(Args { network, receipt: path, output, evm }: Args) -> Result<Report> {
     check_output(&output, &[&network.network_file.path, &path])?;
     let receipt = read_receipt(&path)?;
     network
         .run_with_client(async |client| {
             let receipt = (client.verify_receipt(receipt).await)
                 .with_context(|| format!("cannot verify {}", path.display()))?;
-            let proof = client.wait_for_finality_proof(receipt.guarantee()).await?;
+            let (proof, contents) = if evm {
+                client.wait_for_evm_proof(receipt.guarantee().into()).await?
+            } else {
+                let proof = client.wait_for_finality_proof(receipt.guarantee()).await?;
+                let contents = proof.to_bytes();
+                (proof, contents)
+            };
             let verified = proof.verify(client.schedule())?;
-            write_output(&output, &proof.to_bytes())?;
+            write_output(&output, &contents)?;
             Ok(describe_proof(&proof, &verified))
         })
         .await

@@ -4,6 +4,7 @@
 mod addresses;
 mod compatibility;
 mod devnet;
+mod evm;
 mod follow;
 mod gateway;
 mod harness;

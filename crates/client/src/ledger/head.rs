@@ -229,7 +229,7 @@ impl Client {
         None
     }
 
-    fn prefer_random_peer(&self, present: &Epoch) {
+    pub(super) fn prefer_random_peer(&self, present: &Epoch) {
         let validator = present.get_validator(self.shuffle_validators()[0]);
         self.ledger.set_preferred_peer(validator.to_peer());
     }

@@ -7,9 +7,11 @@
 //! | `events` | Ranges of events, the events of anchor slots, and the verdict on a package |
 //! | `follower`, `merge`, `cursor` | The final order |
 //! | `proof` | Finality proofs |
+//! | `evm` | Heads, voters and proofs for a contract |
 
 mod cursor;
 mod events;
+mod evm;
 mod follower;
 mod head;
 mod merge;

@@ -23,7 +23,11 @@ impl Client {
         &self,
         guarantee: &VerifiedGuarantee,
     ) -> Result<FinalityProof, Error> {
-        let (entry, mut compaction_count) = (Entry::from(guarantee), 0);
+        self.wait_for_entry_proof(guarantee.into()).await
+    }
+
+    pub(super) async fn wait_for_entry_proof(&self, entry: Entry) -> Result<FinalityProof, Error> {
+        let mut compaction_count = 0;
         loop {
             let head = self.fetch_ledger_head().await?;
             match self.fetch_finality_proof(entry).await? {
@@ -37,7 +41,7 @@ impl Client {
                 Some(_) => compaction_count += 1,
                 None if entry.anchor_slot < head.retained_start => {
                     let expiry_slot = self.parameters().get_expiry_slot(entry.anchor_slot);
-                    let package = guarantee.package_hash();
+                    let package = entry.package_hash.into();
                     return Err(coreguard_recovery::Error::Expired { package, expiry_slot }.into());
                 }
                 None => {}
