@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use coreguard_client::{Client, Cursor, LedgerCursor, PackageFilter, files};
 use coreguard_coding::hash_many;
 use coreguard_protocol::{
-    CoreIndex, Hash, NetworkId, Public, SEGMENT_LEN, SegmentTreeRoot, WorkPackageHash,
+    CoreIndex, Hash, NetworkId, Public, SEGMENT_LEN, SegmentTreeRoot, Slot, WorkPackageHash,
     codec::Encode,
     hex::{Hex, to_hex},
 };
@@ -75,15 +75,17 @@ impl Checkpoint {
         Ok(files::replace_file(&path, &serde_json::to_vec_pretty(self)?)?)
     }
 
-    pub fn get_cursor(&self, client: &Client) -> Result<LedgerCursor> {
+    pub fn get_cursor(&self, args: &Args, client: &Client) -> Result<LedgerCursor> {
         let filter =
             PackageFilter { cores: [self.core].into(), builder: Some(self.state.issuer.into()) };
-        let Some(text) = &self.cursor else {
-            return Ok(LedgerCursor::new(client.network(), filter, 0));
+        // From the oldest retained slot, a losing child of the genesis state could be the first.
+        let create_cursor = |slot: Slot| {
+            LedgerCursor::new(client.network(), filter, slot.max(args.first_slot.get()))
         };
+        let Some(text) = &self.cursor else { return Ok(create_cursor(0)) };
         Ok(match text.parse::<Cursor>() {
             // Release 0.3.0 followed the order of anchor slots.
-            Ok(cursor) => LedgerCursor::new(client.network(), filter, cursor.get_first_open_slot()),
+            Ok(cursor) => create_cursor(cursor.get_first_open_slot()),
             Err(_) => text.parse()?,
         })
     }

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail};
 use bytes::Bytes;
 use coreguard_client::{Client, Error, LedgerFollower, Source};
 use coreguard_coding::hash_many;
@@ -14,16 +14,12 @@ use coreguard_protocol::{
     codec::{self, Decode},
 };
 use coreguard_refine::{BuiltinRefiner, ReportError};
-use tokio::time::{Instant, timeout_at};
 
 use super::{
     Args, LEDGER_PROGRAM,
     checkpoint::{Block, Checkpoint},
     state::State,
 };
-
-/// A new follower that has seen a later block waits this long for the first one.
-const FIRST_BLOCK_TIMEOUT_SLOTS: u32 = 60;
 
 /// The rollup as far as the final order determines it.
 pub struct Chain<'a> {
@@ -34,37 +30,42 @@ pub struct Chain<'a> {
 }
 
 impl<'a> Chain<'a> {
-    pub fn new(args: &'a Args, client: &'a Client, checkpoint: Checkpoint) -> Result<Self> {
-        let follower = client.follow_ledger(checkpoint.get_cursor(client)?)?;
-        Ok(Self { args, client, follower, checkpoint })
+    /// Fails if a new `checkpoint` can no longer find the first block, before a sequencer makes another.
+    pub async fn open(args: &'a Args, client: &'a Client, checkpoint: Checkpoint) -> Result<Self> {
+        let follower = client.follow_ledger(checkpoint.get_cursor(args, client)?)?;
+        let mut chain = Self { args, client, follower, checkpoint };
+        if chain.checkpoint.cursor.is_none() {
+            chain.advance_cursor().await?;
+        }
+        Ok(chain)
     }
 
     /// Waits until the final order has a child of the present state, and moves to the first one.
     pub async fn apply_next_block(&mut self) -> Result<()> {
-        let timeout = self.client.parameters().slot_duration() * FIRST_BLOCK_TIMEOUT_SLOTS;
-        let mut deadline = None;
         while !self.checkpoint.apply_first_child() {
             self.checkpoint.save(self.args)?;
-            let package = if self.checkpoint.state.height == 0
-                && !self.checkpoint.pending.is_empty()
-            {
-                let deadline = *deadline.get_or_insert(Instant::now() + timeout);
-                let package = timeout_at(deadline, self.follower.advance_cursor()).await;
-                ensure!(
-                    Instant::now() < deadline,
-                    "block 0 has expired or was never certified; copy checkpoint.json from a current follower to --dir"
-                );
-                package??
-            } else {
-                self.follower.advance_cursor().await?
-            };
-            if let Some(package) = package {
+            self.advance_cursor().await?;
+        }
+        self.checkpoint.save(self.args)
+    }
+
+    async fn advance_cursor(&mut self) -> Result<()> {
+        match self.follower.advance_cursor().await {
+            Ok(Some(package)) => {
                 let block = self.fetch_block(&package.guarantee).await?;
                 self.checkpoint.pending.extend(block);
             }
-            self.checkpoint.cursor = Some(self.follower.cursor().to_string());
+            Ok(None) => {}
+            Err(Error::ExpiredLedgerCursor { .. }) => bail!(
+                "block {} may have expired; copy checkpoint.json from a current follower to --dir, or \
+                 start a new rollup with an empty --dir and --from-slot {}",
+                self.checkpoint.state.height,
+                self.client.get_current_slot()
+            ),
+            Err(error) => return Err(error.into()),
         }
-        self.checkpoint.save(self.args)
+        self.checkpoint.cursor = Some(self.follower.cursor().to_string());
+        Ok(())
     }
 
     /// Returns `None` if the package is no block, has a height that is decided, or has a false report.
@@ -106,11 +107,12 @@ pub async fn run_follower(args: &Args, mut chain: Chain<'_>) -> Result<State> {
     Ok(chain.checkpoint.state)
 }
 
-/// Returns `None` unless the package is one successful run of the rollup's program.
+/// Returns `None` unless the package is one successful run of the rollup's program that imports by
+/// root. An audit can refute the root of a package hash only until that package expires.
 fn get_height(guarantee: &VerifiedGuarantee) -> Option<u64> {
     let code_hash: Hash = hash_many(&[LEDGER_PROGRAM])[0];
     match &guarantee.report().results[..] {
-        [digest] if digest.code_hash.0 == code_hash => {
+        [digest] if digest.code_hash.0 == code_hash && guarantee.report().sr_lookup.is_empty() => {
             codec::decode(digest.result.as_ref().ok()?).ok()
         }
         _ => None,

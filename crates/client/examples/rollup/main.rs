@@ -16,12 +16,12 @@ pub mod sequencer;
 #[path = "../../../../programs/ledger/src/state.rs"]
 pub mod state;
 
-use std::{fs, path::PathBuf};
+use std::{fs, num::NonZero, path::PathBuf};
 
 use anyhow::{Context, Result};
 use clap::Parser;
 use coreguard_client::{Client, ClientConfig};
-use coreguard_protocol::{CoreIndex, Network, PeerDetails, Public, Seed, hex::parse_hex};
+use coreguard_protocol::{CoreIndex, Network, PeerDetails, Public, Seed, Slot, hex::parse_hex};
 
 use self::{
     checkpoint::Checkpoint,
@@ -51,6 +51,10 @@ pub struct Args {
     /// The rollup's core
     #[arg(long)]
     pub core: CoreIndex,
+    /// The slot from which the rollup's blocks count, which all its sequencers and followers share.
+    /// An empty --dir needs it to be retained
+    #[arg(long = "from-slot", value_name = "SLOT", default_value = "1")]
+    pub first_slot: NonZero<Slot>,
     /// Where the checkpoint and the receipts are kept
     #[arg(long = "dir")]
     pub directory: PathBuf,
@@ -80,13 +84,14 @@ pub async fn run_with_client(args: Args, client: Client) -> Result<State> {
     fs::create_dir_all(&args.directory)?;
     let lock = fs::File::open(&args.directory)?;
     lock.try_lock().context("another process is using --dir")?;
-    let open_chain = |issuer| Chain::new(&args, &client, Checkpoint::load(&args, &client, issuer)?);
+    let open_chain =
+        async |issuer| Chain::open(&args, &client, Checkpoint::load(&args, &client, issuer)?).await;
     let result = if let Some(path) = &args.key {
         let seed: Seed = fs::read_to_string(path).context("cannot read --key")?.parse()?;
         let key = seed.derive_signing_key();
-        run_sequencer(&args, &client, &key, open_chain(key.public())?).await
+        run_sequencer(&args, &client, &key, open_chain(key.public()).await?).await
     } else {
-        run_follower(&args, open_chain(args.follow.context("pass --key or --follow")?)?).await
+        run_follower(&args, open_chain(args.follow.context("pass --key or --follow")?).await?).await
     };
     client.close().await;
     result
