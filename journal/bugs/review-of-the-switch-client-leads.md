@@ -4,7 +4,41 @@
 
 The ledger replaced the clients' tallies of seals by verified heads and events. A second reader searched bbe6e9fc for wrong final answers in the reader, `Expired`, "not found", `list`, both followers, finality proofs, the acceptance of schedule records, `network recover` and the example rollup. Up to a third of the validators were assumed to lie, and any one that a client asks to be stale or lying.
 
-Every finding was **found by reading**. None was reproduced, and no fix was tried. The cited files are unchanged at b39dfeac. Paths are relative to `crates/`, and counts are for 1,023 validators.
+Every finding was **found by reading**, and describes b39dfeac. The [outcomes](#outcomes) were added later. Paths are relative to `crates/`, and counts are for 1,023 validators.
+
+## Outcomes
+
+All 14 findings were right, and are closed. Each test below failed without its fix, in virtual time. They are in `simulation/tests/it`, apart from the example's in `client/tests/it/rollup.rs`.
+
+| | Outcome | Test |
+|---|---|---|
+| 1 | Fixed. `--from-slot` defaults to 1 and is not required, so the commands of 0.3.0 still work on a network that is younger than its retention. A sequencer reads the final order before its first block. | `empty_directory_starts_no_second_chain_…` |
+| 2 | Fixed, as the next section says. | `three_liars_with_a_forged_head_…` (a client and a validator), `future_validators_show_no_false_head`, `retired_validators_prove_no_record_…` |
+| 3 | Fixed as proposed. | `recovery_does_not_count_a_voter_whose_later_head_it_cannot_fetch` |
+| 4 | Fixed as proposed. `verify --online` prints `is_event_confirmed`. | `retired_keys_forge_no_proof_of_a_later_package` |
+| 5 | Fixed as proposed. | `invented_entry_does_not_list_the_package_of_another_core` |
+| 6 | Fixed. A repeated run sends the saved blocks alone if their voters have a quorum, since validators take at most 16 in a row. It refuses if they do not follow the fetched head. | `repeated_recovery_sends_the_same_block` |
+| 7 | The guide states it, and the example submits the block again. `follow_ledger` is unchanged: an error at each `Undecided` event would let one faulty leader stop every follower. | `sequencer_repeats_a_block_that_has_a_receipt_…` |
+| 8 | Fixed as proposed. The test uses a correct mapping, which is ignored too. | `child_that_imports_by_package_hash_is_no_block` |
+| 9 | Fixed. The same race existed between the head and the *listing* of an open slot, so a follower that has listed a slot near its expiry now asks all validators for their heads. | `slot_that_expires_before_its_events_…`, `slot_that_expires_before_its_listings_…` |
+| 10 | Fixed. With a ledger, a denial removes a position only once its slot's events show it closed without an entry. | `package_that_expires_while_pending_is_an_error_without_its_events` |
+| 11 | Fixed as proposed. A voter that has refetched the head after losing its disk looks like one without a lock, so `ledger.md` counts it with the liars. | `recovery_does_not_count_a_voter_with_an_empty_disk`, `recovery_needs_enough_voters_of_the_roster_…` |
+| 12 | The timeout is removed, and the changelog states the wait. No test runs the example on a backlog. | |
+| 13 | Fixed, also for the sample of six stale heads. | `lying_bootstrap_peers_do_not_withhold_a_late_decision` |
+| 14 | Fixed as proposed, and the rest is a stated limit: if the retired roster's own addresses lie, nothing tells a client the time. Each client pays three handshakes once, and those connections idle for 300 s. Three tests of dial counts now start after that, and the load of 5,000 followers was not measured again. | `retired_keys_show_no_false_head_to_a_client_with_a_slow_clock` |
+
+### Records of a retired authority key
+
+The proposed fix, to accept unknown signers once no page of the sample has known ones, leaves the 1 in 729 samples that have only liars, and more if liars answer first.
+
+| Option | Verdict |
+|---|---|
+| Always require known signers | A new client could not start once half of `network.json` is replaced. |
+| Ask the whole known roster before accepting unknown signers | The strongest, but each such client would dial at least 342 validators, and wait for the stopped ones. |
+| Ask 24 for up to 3 s, and the whole roster only if pages contradict each other | Chosen. A client that reaches only its bootstrap peer waits about 4 s in place of 1 s, once (calculated). |
+| Refuse if two pages have only unknown signers | One liar could then lock out every client with an old `network.json`. The page with more senders wins, which `guarantees.md` states. |
+
+Three senders no longer replace known signers for a validator that has a head. The review missed one variant: "known" meant the roster of the head's own epoch, so retired validator keys proved a record to a client that knew their successors. It is now the present roster, or a later one that the head names.
 
 ## Findings, worst first
 

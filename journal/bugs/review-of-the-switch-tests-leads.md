@@ -13,7 +13,7 @@ Most replacements are as strict as the tests that they replace, or stricter. Mus
 | 1 | The eight tests of reports under a dropped record in `schedule_conflicts.rs`, and `test_certified_package_is_withdrawn`, `test_package_of_both_sides_is_unreadable` and the two `…_stops_listing` after a repair. Six and two of them passed. | They required that a certified package is not denied and stays readable after a record is dropped. Their replacements offer two records of which one never takes effect, so no guarantee becomes invalid. Records are still dropped: automatically (`minority_from_before_the_first_block_…`), and by step 3 of "A fork of the ledger". No test certifies a package on the dropped side, and `revalidation.rs` is deleted. | Yes, but "two records can no longer both be in force" is false for a fork, an upgrade and `--records`. | Certify a package on each side in `test_fork_is_never_repaired` and in both `…_before_the_first_block_…` tests. Then list, follow and fetch. |
 | 2 | `test_second_upgrade_stops_deletion.py` | It now deletes `ledger/` before the second upgrade. `retention.md` says that without this step, a package that had a receipt is reported as `Expired`. Nothing enforces the step, and that wrong answer has no known issue, expected failure or condition in `docs/guarantees.md`. The journal names a fix, so it cannot be a limit. | The change and the bug, separately | Make that fix. Add a case that keeps `ledger/` and asks for the verdict. |
 | 3 | `test_failed_lookup_skips_waiting_package.py`, and the first case of `waiting_package_expires_silently_only_if_its_shards_are_denied` | Both required that a follower does not silently skip a certified package whose lookups fail until it expires. The first kills all validators 30 slots before the expiry. The ledger counts at most eight slots of that outage, so the package is still retained when they return. The second is deleted, and no test of `follow_decisions.rs` fails a lookup. | Only the new cursor and the deletion. The lost case is not. | Keep the ledger running, corrupt CE 205 until `retained_start` has passed, and require `ExpiredCursor`. |
-| 4 | `false_records_…_are_refused_despite_a_head_of_those`, `three_validators_do_not_confirm_a_second_record` | The first has one liar, and the second no forged head. Three senders with a forged head are accepted, even by a validator that has a head (`MIN_SENDER_COUNT` in `record_search.rs`). With a third lying, a sample of six has three liars in 32% of searches. The deleted `…_are_dropped` tests required that a misled validator recovers, and no test misleads one by a forged head now. A client never drops a record. | The renaming, but not the gap | Three liars with a forged head while the honest validators run, against a validator and a client |
+| 4 | `false_records_…_are_refused_despite_a_head_of_those`, `three_validators_do_not_confirm_a_second_record` | The first has one liar, and the second no forged head. Three senders with a forged head are accepted, even by a validator that has a head (`MIN_SENDER_COUNT` in `record_search.rs`). With a third lying, a sample of six has three liars in 32% of searches. The deleted `…_are_dropped` tests required that a misled validator recovers, and no test misleads one by a forged head now. A client never drops a record. | The renaming, but not the gap | Three liars with a forged head while the honest validators run, against a validator and a client. **Done:** both `three_liars_with_a_forged_head_…` tests failed, and pass with [the fix](review-of-the-switch-client-leads.md#records-of-a-retired-authority-key). |
 | 5 | `replacement_does_not_multiply_the_quota_of_a_guarantor_group`, `reports_just_below_two_thirds_stay_within_the_quota`, `confirmation_does_not_multiply_the_quota_of_a_guarantor_group` | Their bodies are unchanged, and count stored shards with `list_assurers` after 60 slots. A pending entry of a settled slot is no longer assured, so an excess counts only if the ledger certifies it. The first is the evidence for a removed known issue, and it never checks the successor. Two other tests were moved to `has_stored_shard` for this reason. | No: "They pass." | Count with `has_stored_shard`, and require a nonzero count. |
 | 6 | The three `upgraded_…` tests of `takeovers.rs`, and `test_upgrade_leaves_no_synced_quorum.py` | `remove_new_state_files` removes `checkpoint`, which is no longer written, and `ledger-inherited`. It keeps `ledger/` and `custody-cursor`. The system test keeps `ledger/`. `retention.md` itself says that such a directory is no upgrade. One test also stopped requiring that a ready successor assures. | Only that last change | Remove both, as `successor_of_a_release_without_seals_…` does. |
 | 7 | The random simulation's quota check | A single successor's limit rose from one quota to two after seeds failed. `completeness.md` extends that to earlier successors for seed 920006, whose cause `ledger-gate.md` says was not found. The limit of other hosts is stricter. | Yes | Trace 920006, and make the journals agree. |

@@ -41,7 +41,7 @@ pub(crate) struct Decisions {
     /// The first slot that is open on one of the cores.
     pub closed_end: Slot,
     /// Earlier slots may have closed by their expiry, before all their reports were registered.
-    complete_start: Slot,
+    pub complete_start: Slot,
     by_position: BTreeMap<ListPosition, Decision>,
 }
 

@@ -3,7 +3,7 @@
 use std::{ops::Range, sync::Arc};
 
 use coreguard_protocol::{ChainView, Epoch, EpochIndex, Slot, Validator};
-use futures::future::join_all;
+use futures::{FutureExt, future::join_all};
 
 use crate::{Client, Error};
 
@@ -93,7 +93,7 @@ impl Client {
     async fn search_new_records(&self, epochs: Range<EpochIndex>) -> Result<bool, Error> {
         let search =
             self.recovery.search_records(&self.schedule_fetcher, &self.bootstrap_peers, epochs);
-        search.await.ok_or_else(|| self.explain_silence())
+        search.boxed().await.ok_or_else(|| self.explain_silence())
     }
 
     /// Returns the error for a call that no validator has answered.

@@ -220,7 +220,9 @@ impl Client {
             {
                 start = decisions.find_page_end(slots, |_| false);
                 let positions = decisions.list_undropped(..ListPosition::from_slot(start));
-                let guarantees = self.copy_registered(&epoch, positions).await?;
+                let mut guarantees = self.copy_registered(&epoch, positions).await?;
+                // An invented entry may have the report hash of another core's package.
+                guarantees.retain(|guarantee| guarantee.core() == core);
                 if !guarantees.is_empty() {
                     return Ok(ListedPage::new(guarantees, start..end));
                 }

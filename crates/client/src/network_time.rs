@@ -47,7 +47,9 @@ impl Client {
         }
         claims.retain(|claim| self.is_floor_ahead(claim));
         let claims = Vec::from_iter(claims.iter().map(|claim| claim.floor));
-        !claims.is_empty() && self.follow_claimed_times(&claims).await
+        let has_moved = !claims.is_empty() && self.follow_claimed_times(&claims).await;
+        let _ = self.ledger.clock_sync.set(());
+        has_moved
     }
 
     fn is_floor_ahead(&self, reading: &Reading) -> bool {

@@ -3,13 +3,14 @@
 //! The authority's signature does not show that: it may sign a second record after the loss of its
 //! file, and a retired key can sign any. A header of the ledger that commits to the record does. So
 //! do more than a third of the validators that hold it, which is the only proof before the first block.
+//! A retired key can also appoint validators, so either proof is weak unless they were known before.
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use coreguard_ledger::{Header, Read, ReadAnswer, ReadQuery, ReadReply, Request, VoterKeys};
 use coreguard_protocol::{
-    ChainView, EpochIndex, Hash, PeerDetails, Schedule, Validator, codec,
+    ChainView, EpochIndex, Hash, PeerDetails, Roster, Schedule, Validator, codec,
     messages::{MAX_SMALL_MESSAGE_LEN, ScheduleRequest, kind},
 };
 use coreguard_request::{
@@ -52,7 +53,7 @@ impl ScheduleFetcher {
 
     /// Returns the head of `peer`, or `None` if it sends no valid one. It adds no record.
     pub async fn fetch_verified_head(&self, peer: &PeerDetails) -> Option<VerifiedHead> {
-        self.fetch_record_proof(peer, EpochIndex::MAX, self.schedule.clone()).await
+        self.fetch_record_proof(peer, EpochIndex::MAX, 0, self.schedule.clone()).await
     }
 
     async fn read_head(&self, peer: &PeerDetails, query: ReadQuery) -> Option<ReadReply> {
@@ -62,11 +63,13 @@ impl ScheduleFetcher {
         run_blocking(Pool::Short, move || codec::decode(&reply).ok()).await
     }
 
-    /// `signed` has the known records, and any others that `peer` has already sent.
+    /// `signed` has the known records, and any others that `peer` has already sent. The known
+    /// signers are those of the head's epoch, or of `min_known_epoch` if that is later.
     async fn fetch_record_proof(
         &self,
         peer: &PeerDetails,
         first_epoch: EpochIndex,
+        min_known_epoch: EpochIndex,
         signed: Arc<Schedule>,
     ) -> Option<VerifiedHead> {
         let ReadReply { head, answer: ReadAnswer::Schedule(announcements, suffix) } =
@@ -86,7 +89,7 @@ impl ScheduleFetcher {
             let keys = keys.replace_keys(&network_id, &announcements).ok()?;
             head.verify(&network_id, keys.voters()).ok()?;
             *known_keys = Some(keys);
-            let known = schedule.get_latest_epoch(voter_epoch);
+            let known = schedule.get_latest_epoch(voter_epoch.max(min_known_epoch));
             let known_count = (head.signatures.iterate_signers())
                 .map(|index| &roster.validators[usize::from(index)].ed25519)
                 .filter(|key| known.find_validator(key).is_some())
@@ -132,13 +135,34 @@ pub(crate) struct Page {
     pub request: ScheduleRequest,
     pub bytes: Bytes,
     pub senders: Vec<PeerDetails>,
-    /// Whether only validators that were known before can prove it.
-    pub needs_known_signers: bool,
+}
+
+/// A page whose first new record has a valid signature, and that no known signers have proven.
+pub(crate) struct UnprovenPage {
+    pub page: Page,
+    /// The known records and those of the page.
+    signed: Arc<Schedule>,
+    /// A head that has the first new record.
+    head: Option<VerifiedHead>,
+    /// Whether the last known roster has been asked for the page.
+    is_polled: bool,
+}
+
+impl UnprovenPage {
+    /// Returns whether only unknown signers have proven it.
+    pub fn has_head(&self) -> bool {
+        self.head.is_some()
+    }
 }
 
 impl Recovery {
-    /// Inserts the records of `page` that are proven to be final.
-    pub(crate) async fn insert_final_records(&self, fetcher: &ScheduleFetcher, page: Page) {
+    /// Inserts the records of `page` that validators which were known before prove to be final.
+    /// Returns the page if it has a new signed record without such a proof.
+    pub(crate) async fn insert_proven_records(
+        &self,
+        fetcher: &ScheduleFetcher,
+        page: Page,
+    ) -> Option<UnprovenPage> {
         let (schedule, request, bytes) =
             (fetcher.schedule.clone(), page.request, page.bytes.clone());
         let find_record = move || {
@@ -147,66 +171,92 @@ impl Recovery {
                 copy_with_page(&schedule, &request, &bytes),
             ))
         };
-        let Some(((first_epoch, hash), signed)) = run_blocking(Pool::Short, find_record).await
-        else {
-            return;
-        };
-        let is_proof = |head: &VerifiedHead| {
-            head.record_hashes.contains(&hash)
-                && (head.has_known_signers || !page.needs_known_signers)
-        };
+        let ((first_epoch, hash), signed) = run_blocking(Pool::Short, find_record).await?;
+        let epoch = self.parameters().get_epoch_index(self.get_slot());
         let fetch_proof = async |peer| {
-            fetcher.fetch_record_proof(peer, first_epoch, signed.clone()).await.filter(is_proof)
+            let head = fetcher.fetch_record_proof(peer, first_epoch, epoch, signed.clone()).await;
+            head.filter(|head| head.record_hashes.contains(&hash))
         };
         let requests = Fanout::new(Vec::from_iter(page.senders.iter().map(fetch_proof)), 1);
         let head = requests.widen_every(HEDGE_DELAY).collect_answers(1).await.pop();
-        if head.is_some() || self.is_held_by_a_third(fetcher, &page, signed.clone()).await {
-            let schedule = fetcher.schedule.clone();
-            let _ = run_blocking(Pool::Short, move || {
-                let is_final = |hash: &Hash| {
-                    head.as_ref().is_none_or(|head| head.record_hashes.contains(hash))
-                };
-                schedule.insert_final_records(&request, &page.bytes, &is_final)
-            })
-            .await;
-        } else {
+        let mut unproven = UnprovenPage { page, signed, head, is_polled: false };
+        let is_inserted = match &unproven.head {
+            Some(head) if head.has_known_signers => {
+                fetcher.insert_records(&unproven.page, Some(head)).await;
+                true
+            }
+            Some(_) => false,
+            None => self.insert_held_records(fetcher, &mut unproven).await,
+        };
+        (!is_inserted).then(|| {
             *fetcher.unproven_epoch.lock() = Some(first_epoch);
-        }
+            unproven
+        })
     }
 
-    /// Returns whether more than a third of the last known or the present validators send `page`.
-    async fn is_held_by_a_third(
+    /// Inserts the page if more than a third of the last known roster send it, and returns whether they do.
+    pub(crate) async fn insert_held_records(
+        &self,
+        fetcher: &ScheduleFetcher,
+        unproven: &mut UnprovenPage,
+    ) -> bool {
+        let roster = fetcher.schedule.get_last_record().roster;
+        !std::mem::replace(&mut unproven.is_polled, true)
+            && self.insert_if_held(fetcher, &unproven.page, &roster).await
+    }
+
+    /// Inserts the page if the validators that it names itself prove it, and returns whether they do.
+    pub(crate) async fn insert_self_proven_records(
+        &self,
+        fetcher: &ScheduleFetcher,
+        UnprovenPage { page, signed, head, .. }: &UnprovenPage,
+    ) -> bool {
+        if head.is_some() {
+            fetcher.insert_records(page, head.as_ref()).await;
+            return true;
+        }
+        let epoch = self.parameters().get_epoch_index(self.get_slot());
+        let signed = fetcher.fetch_signed_epoch(&page.senders[0], epoch, signed.clone()).await;
+        let roster = signed.get_latest_epoch(epoch).roster().clone();
+        roster.validators != fetcher.schedule.get_last_record().roster.validators
+            && self.insert_if_held(fetcher, page, &roster).await
+    }
+
+    /// Inserts `page` if more than a third of `roster` send it, and returns whether they do.
+    async fn insert_if_held(
         &self,
         fetcher: &ScheduleFetcher,
         page: &Page,
-        signed: Arc<Schedule>,
+        roster: &Roster,
     ) -> bool {
-        let Some(sender) = page.senders.first() else { return false };
-        let parameters = self.parameters();
-        let (threshold, epoch) =
-            (parameters.confirmation_threshold(), parameters.get_epoch_index(self.get_slot()));
-        let mut rosters = vec![fetcher.schedule.get_last_record().roster];
-        if !page.needs_known_signers {
-            let signed = fetcher.fetch_signed_epoch(sender, epoch, signed).await;
-            rosters.insert(0, signed.get_latest_epoch(epoch).roster().clone());
-        }
-        rosters.dedup_by(|left, right| left.validators == right.validators);
         let ask = |peer: PeerDetails| async move {
             let has_page = page.senders.iter().any(|sender| sender.id == peer.id)
                 || fetcher.request_page(&peer, page.request).await.ok()?.starts_with(&page.bytes);
             has_page.then_some(())
         };
-        for roster in rosters {
-            let peers = fetcher.list_other_peers(&roster.validators);
-            if self.ask_sample(peers, threshold, ask).await.len() >= threshold {
-                return true;
-            }
+        let (peers, threshold) = (
+            fetcher.list_other_peers(&roster.validators),
+            self.parameters().confirmation_threshold(),
+        );
+        let is_held = self.ask_sample(peers, threshold, ask).await.len() >= threshold;
+        if is_held {
+            fetcher.insert_records(page, None).await;
         }
-        false
+        is_held
     }
 }
 
 impl ScheduleFetcher {
+    /// Inserts the records of `page`, or only those that `head` has.
+    async fn insert_records(&self, page: &Page, head: Option<&VerifiedHead>) {
+        let (schedule, request, bytes) = (self.schedule.clone(), page.request, page.bytes.clone());
+        let hashes = head.map(|head| head.record_hashes.clone());
+        let is_final =
+            move |hash: &Hash| hashes.as_ref().is_none_or(|hashes| hashes.contains(hash));
+        let insert = move || schedule.insert_final_records(&request, &bytes, &is_final);
+        let _ = run_blocking(Pool::Short, insert).await;
+    }
+
     pub(crate) fn list_other_peers(&self, validators: &[Validator]) -> Vec<PeerDetails> {
         let peers = validators.iter().map(Validator::to_peer);
         peers.filter(|peer| peer.id != self.endpoint.local_id()).collect()

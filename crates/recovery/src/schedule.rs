@@ -51,7 +51,7 @@ pub struct ScheduleFetcher {
     pub endpoint: Endpoint,
     pub schedule: Arc<Schedule>,
     pub class: TrafficClass,
-    /// Whether the records of one or two senders need a proof by more than a third of a known roster.
+    /// Whether records that no bootstrap peer sends need a proof by more than a third of a known roster.
     pub needs_known_signers: bool,
     /// The BLS keys of the last verified head.
     pub(crate) voter_keys: Arc<parking_lot::Mutex<Option<VoterKeys>>>,

@@ -194,10 +194,11 @@ async fn recover_ledger(args: AuthorityInputs) -> Result<Report> {
     let client =
         Client::new(ClientConfig { connection_key, ..args.network.build_client_config()? })?;
     let mut authority = Authority::open(client.clone(), planner, args.get_records_path())?;
-    let height = authority.recover_ledger(args.get_state_path()).await?;
+    let outcome = authority.recover_ledger(args.get_state_path()).await?;
     client.close().await;
     Ok(Report::default()
-        .with("authority_block_height", height)
+        .with("authority_block_height", outcome.height)
+        .with("tolerated_fault_count", outcome.tolerated_fault_count)
         .with("schedule_end_epoch", client.schedule().end_epoch()))
 }
 

@@ -34,7 +34,7 @@ pub struct Args {
     /// A copy of the authority's records file, which confirms later validators without a connection
     #[arg(long, value_name = "FILE")]
     records: Option<PathBuf>,
-    /// Ask the validators for their schedule records and the package, even if the receipt needs neither
+    /// Ask the validators for their schedule records, and for the package or the proof's event
     #[arg(long)]
     online: bool,
     /// Never connect. A retired authority key could have forged a receipt whose
@@ -125,7 +125,16 @@ impl<'a> Verifier<'a> {
             verified = proof.verify(client.schedule()).with_context(describe_error)?;
             ensure!(verified.are_voters_confirmed, "{path} is not confirmed by any validator");
         }
+        let is_event_confirmed = match args.online {
+            true => self.get_client()?.confirm_finality(&verified).await?,
+            false => None,
+        };
+        ensure!(
+            is_event_confirmed != Some(false),
+            "the validators do not confirm the event of {path}, so retired keys may have forged it"
+        );
         Ok(describe_proof(&proof, &verified)
+            .with("is_event_confirmed", is_event_confirmed.is_some())
             .with("is_valid", true)
             .with("is_authority_confirmed", verified.are_voters_confirmed))
     }

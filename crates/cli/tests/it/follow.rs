@@ -236,8 +236,12 @@ fn final_order_resumes_and_its_proof_verifies_offline() {
     let status = workspace.run_json(&format!("status {NETWORK}"));
     assert!(status["ledger_height"].as_u64() >= proof["height"].as_u64());
 
+    let verified = workspace.run_json(&format!("verify {NETWORK} proof --online"));
+    assert_eq!(verified["is_event_confirmed"], true);
+
     assert!(devnet.stop(Signal::TERM));
     let verified = workspace.run_json(&format!("verify {NETWORK} proof"));
+    assert_eq!(verified["is_event_confirmed"], false);
     for field in ["package_hash", "height", "index"] {
         assert_eq!(verified[field], proof[field]);
     }

@@ -37,7 +37,7 @@ use loader::{LoadedState, Loader};
 pub use plan::Planner;
 pub use preview::Change;
 use records_file::RecordsFile;
-pub use recovery::RecoveryError;
+pub use recovery::{RecoveryError, RecoveryOutcome};
 pub use removals::{Removals, UNLIMITED};
 use replacements::{Holders, list_replaced};
 pub use target::{Target, prove_possession};

@@ -10,7 +10,8 @@ use std::{
     sync::Arc,
 };
 
-use coreguard_protocol::{Network, Schedule, ScheduleError};
+use coreguard_ledger::CertifiedBlock;
+use coreguard_protocol::{Network, Schedule, ScheduleError, codec};
 use coreguard_runtime::{Pool, run_blocking};
 
 use super::AuthorityError;
@@ -49,6 +50,34 @@ impl RecordsFile {
         })
         .await?;
         Ok(())
+    }
+
+    /// Returns the path of the blocks that the last recovery of the ledger has signed.
+    pub fn get_blocks_path(&self) -> PathBuf {
+        self.path.with_added_extension("blocks")
+    }
+
+    /// Returns the blocks of the last [`Self::save_blocks`].
+    pub fn read_blocks(&self) -> Result<Vec<Arc<CertifiedBlock>>, AuthorityError> {
+        let path = self.get_blocks_path();
+        match fs::read(&path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
+            result => result.and_then(|bytes| codec::decode(&bytes).map_err(io::Error::other)),
+        }
+        .map_err(|source| AuthorityError::File { path, source })
+    }
+
+    /// Makes `blocks` durable beside the records.
+    pub async fn save_blocks(
+        &self,
+        blocks: &Vec<Arc<CertifiedBlock>>,
+    ) -> Result<(), AuthorityError> {
+        let (path, bytes) = (self.get_blocks_path(), codec::encode(blocks));
+        run_blocking(Pool::Short, move || {
+            files::replace_file(&path, &bytes)
+                .map_err(|source| AuthorityError::File { path, source })
+        })
+        .await
     }
 
     /// Replaces the contents by the `final_records`, if those contradict them.

@@ -1,6 +1,11 @@
 //! Resumes a ledger whose voters have lost their quorum, by blocks that the authority signs.
 
-use std::{collections::BTreeMap, path::Path, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
 
 use coreguard_ledger::{
     BlockError, CertifiedBlock, Height, MAX_BLOCK_RECORDS, MAX_REPLY_LEN, MAX_REQUEST_LEN,
@@ -46,9 +51,15 @@ pub enum RecoveryError {
     #[error("no validator has sent a valid head of the ledger; start the validators that remain")]
     NoHead,
     #[error(
-        "{actual} of the ledger's voters answer, but a recovery needs {required}; start more of them"
+        "{actual} of the ledger's voters answer with a head that can be fetched, but a recovery needs \
+         {required}; start more of them, or run this command again"
     )]
     TooFewVoters { required: usize, actual: usize },
+    #[error(
+        "the blocks of an earlier run in {0} do not follow the validators' head; start the validators \
+         that answered then, or delete that file if no validator has those blocks"
+    )]
+    SavedBlocks(PathBuf),
     #[error(
         "only {actual} validators of the desired state answer, but the quorum is {quorum}; put a \
          successor of each lost key in the desired state, and start it"
@@ -67,19 +78,28 @@ pub enum RecoveryError {
     NotResumed { height: Height, accepted_count: usize },
 }
 
+/// The result of [`Authority::recover_ledger`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RecoveryOutcome {
+    /// The height of the last block that the authority has signed.
+    pub height: Height,
+    /// If more of the answering voters than this have lied or lost their locks, a final block may be undone.
+    pub tolerated_fault_count: usize,
+}
+
 /// The validators that have answered, with their locks.
 type Locks = BTreeMap<Public, (Validator, VoterLock)>;
 
 impl Authority {
-    /// Resumes a halted ledger, and returns the height of the last block that the authority has signed.
-    /// Each validator that does not answer is replaced as the file at `desired_state_path` says.
+    /// Resumes a halted ledger. Each validator that does not answer is replaced as the file at
+    /// `desired_state_path` says.
     ///
     /// The client's `connection_key` must be the authority's key. If a voter that does not answer still
     /// votes, or if one that answers lies about its lock, the ledger can fork.
     pub async fn recover_ledger(
         &mut self,
         desired_state_path: &Path,
-    ) -> Result<Height, AuthorityError> {
+    ) -> Result<RecoveryOutcome, AuthorityError> {
         let client = self.client.clone();
         let target = self.create_loader(desired_state_path).without_quorum().load_file().await?;
         let saved_roster = self.file.schedule.get_last_record().roster;
@@ -90,26 +110,64 @@ impl Authority {
         let (mut state, mut blocks) = client.fetch_halted_state(&mut locks).await?;
         client.sync_clock().await;
         check_clock(&client, &answers)?;
-        let halt_time = state.get_halt_time();
+        let mut tolerated_fault_count = count_spare_voters(&state, &locks)?;
 
-        if let Some(lock) = select_lock(&state, &locks) {
-            let block = CertifiedBlock::sign_as_authority(lock.block.clone(), &self.key);
-            state.commit_authority_block(&block).map_err(RecoveryError::from)?;
-            blocks.push(block.into());
+        // A validator that does not answer may have the blocks of an earlier run.
+        let mut saved_blocks = self.file.read_blocks()?;
+        saved_blocks.retain(|block| block.block.header.height > state.header().height);
+        let is_repeated = !saved_blocks.is_empty();
+        for block in saved_blocks {
+            (state.commit_authority_block(&block))
+                .map_err(|_| RecoveryError::SavedBlocks(self.file.get_blocks_path()))?;
+            blocks.push(block);
+        }
+        let is_complete = is_repeated
+            && count_running(state.voters().roster(), &locks) >= state.parameters().quorum();
+        if !is_complete {
+            // Each block can start another roster, which may have made further blocks final.
+            loop {
+                client.fetch_locks(state.voters().roster().validators.iter(), &mut locks).await;
+                tolerated_fault_count =
+                    tolerated_fault_count.min(count_spare_voters(&state, &locks)?);
+                let Some(lock) = select_lock(&state, &locks) else { break };
+                let block = CertifiedBlock::sign_as_authority(lock.block.clone(), &self.key);
+                state.commit_authority_block(&block).map_err(RecoveryError::from)?;
+                blocks.push(block.into());
+            }
         }
         let schedule = Schedule::clone(&client.schedule);
         for block in &blocks {
             schedule.extend(block.block.body.records.clone())?;
         }
         check_key(&schedule, self.key.public())?;
-        check_target(&schedule, self.key.public(), &target)?;
-        // Validators refuse a time that has not come, and their clocks may be slightly behind.
-        let time = client.clock.now().saturating_sub(Duration::from_secs(1));
-        let records = self.plan_replacements(&schedule, &target, &locks, time, halt_time)?;
-        for record in records {
-            schedule.extend(RecordList(vec![record.sign(&client.network().id(), &self.key)]))?;
+        if !is_complete {
+            blocks.extend(self.sign_replacements(&mut state, &schedule, &target, &locks)?);
+            self.file.save_blocks(&blocks).await?;
         }
+        self.file.save_records(schedule).await?;
+        let height = state.header().height;
+        tracing::warn!(height, tolerated_fault_count, "signed an authority block");
+        client.publish_authority_blocks(blocks, height, &locks).await?;
+        Ok(RecoveryOutcome { height, tolerated_fault_count })
+    }
 
+    /// Extends `state` and `schedule` until a quorum of the voters is in `locks`, and returns the new blocks.
+    fn sign_replacements(
+        &self,
+        state: &mut State,
+        schedule: &Schedule,
+        target: &Target,
+        locks: &Locks,
+    ) -> Result<Vec<Arc<CertifiedBlock>>, AuthorityError> {
+        check_target(schedule, self.key.public(), target)?;
+        // Validators refuse a time that has not come, and their clocks may be slightly behind.
+        let time = self.client.clock.now().saturating_sub(Duration::from_secs(1));
+        for record in
+            self.plan_replacements(schedule, target, locks, time, state.get_halt_time())?
+        {
+            schedule.extend(RecordList(vec![record.sign(&schedule.network().id(), &self.key)]))?;
+        }
+        let mut blocks = Vec::new();
         loop {
             let records = schedule.get_records(state.get_schedule_end_epoch(), MAX_BLOCK_RECORDS);
             let block = state.create_authority_block(time, records).map_err(RecoveryError::from)?;
@@ -117,14 +175,9 @@ impl Authority {
             state.commit_authority_block(&block).map_err(RecoveryError::from)?;
             blocks.push(block.into());
             if state.get_schedule_end_epoch() >= schedule.end_epoch() {
-                break;
+                return Ok(blocks);
             }
         }
-        self.file.save_records(schedule).await?;
-        let height = state.header().height;
-        tracing::warn!(height, "signed an authority block");
-        client.publish_authority_blocks(blocks, height, &locks).await?;
-        Ok(height)
     }
 
     /// Returns the records that replace the validators that are not in `locks`, if a quorum then answers
@@ -149,16 +202,14 @@ impl Authority {
         let records =
             self.planner.plan_recovery(schedule.network(), &last, current_epoch, &roster)?;
 
-        let count_running =
-            |roster: &Roster| roster.validators.iter().filter(|each| is_running(each)).count();
         // After the schedule's end, its last roster votes.
         let signed = (current_epoch
             ..last.epochs().end.max(current_epoch + u32::from(records.is_empty())))
             .map(|epoch| (epoch, schedule.get_latest_epoch(epoch).roster().clone()));
         let planned = records.iter().map(|record| (record.first_epoch, record.roster.clone()));
-        let (quorum, actual) = (parameters.quorum(), count_running(&roster));
+        let (quorum, actual) = (parameters.quorum(), count_running(&roster, locks));
         let (epoch, _) =
-            (signed.chain(planned).find(|(_, roster)| count_running(roster) >= quorum))
+            (signed.chain(planned).find(|(_, roster)| count_running(roster, locks) >= quorum))
                 .ok_or(RecoveryError::TooFewSuccessors { quorum, actual })?;
         let due_time = halt_time.max(parameters.get_slot_start(parameters.get_epoch_start(epoch)));
         if due_time > time {
@@ -212,8 +263,8 @@ impl Client {
         locks.extend(replies.into_iter().flatten());
     }
 
-    /// Returns the highest head's state, with the authority blocks of an interrupted recovery. Fails unless
-    /// the voters that answer are no quorum, but include a member of every quorum.
+    /// Returns the highest head's state, with the authority blocks of an interrupted recovery. Fails if
+    /// the voters that answer are a quorum.
     async fn fetch_halted_state(
         &self,
         locks: &mut Locks,
@@ -231,16 +282,21 @@ impl Client {
                 break;
             };
             asked_keys.push(validator.ed25519);
-            if let Some((state, blocks)) = self.fetch_state(validator).await
+            let (id, fetched) = (validator.to_peer().id, self.fetch_state(validator).await);
+            if let Some((state, blocks)) = fetched
                 && Some(state.header().get_position()) > position
             {
                 // After a long halt, the voters may be older than the validators that were asked.
                 self.fetch_locks(state.voters().roster().validators.iter(), locks).await;
                 head = Some((state, blocks));
+            } else {
+                tracing::warn!(validator = %id, "cannot fetch the later head that a validator claims");
             }
         }
         let head = head.ok_or(RecoveryError::NoHead)?;
-        check_voter_count(&head.0, locks).map(|()| head)
+        let (quorum, actual) =
+            (self.parameters().quorum(), count_running(head.0.voters().roster(), locks));
+        if actual >= quorum { Err(RecoveryError::HasQuorum { quorum, actual }) } else { Ok(head) }
     }
 
     async fn fetch_state(
@@ -302,13 +358,17 @@ impl Client {
     }
 }
 
-fn check_voter_count(state: &State, locks: &Locks) -> Result<(), RecoveryError> {
-    let (voters, quorum) = (&state.voters().roster().validators, state.parameters().quorum());
-    let actual = voters.iter().filter(|voter| locks.contains_key(&voter.ed25519)).count();
-    let required = voters.len() + 1 - quorum;
-    match actual {
-        _ if actual >= quorum => Err(RecoveryError::HasQuorum { quorum, actual }),
-        _ if actual < required => Err(RecoveryError::TooFewVoters { required, actual }),
-        _ => Ok(()),
-    }
+fn count_running(roster: &Roster, locks: &Locks) -> usize {
+    roster.validators.iter().filter(|validator| locks.contains_key(&validator.ed25519)).count()
+}
+
+/// Fails unless the voters that would report their lock on `state` include a member of every quorum,
+/// and returns how many more there are. A voter with a later head reports none, nor does an empty disk.
+fn count_spare_voters(state: &State, locks: &Locks) -> Result<usize, RecoveryError> {
+    let (voters, head) = (&state.voters().roster().validators, state.header().get_position());
+    let replies = voters.iter().filter_map(|voter| locks.get(&voter.ed25519));
+    let actual =
+        replies.filter(|(_, reply)| reply.position.height > 0 && reply.position <= head).count();
+    let required = voters.len() + 1 - state.parameters().quorum();
+    actual.checked_sub(required).ok_or(RecoveryError::TooFewVoters { required, actual })
 }

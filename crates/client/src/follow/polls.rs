@@ -7,7 +7,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    ops::Range,
+    ops::{Range, RangeBounds},
     time::Duration,
 };
 
@@ -65,7 +65,8 @@ pub(super) struct Progress {
     last_importer_slot: Option<Slot>,
     /// Unfinished positions that an event has certified, with its height.
     pub heights: BTreeMap<ListPosition, Height>,
-    /// The candidates without an event whose shards two thirds denied in the last complete poll.
+    /// The candidates without an event whose shards two thirds denied in the last complete poll. They
+    /// also deny a pending entry of a settled slot, which may have a receipt.
     denied: BTreeSet<ListPosition>,
 }
 
@@ -107,6 +108,8 @@ struct ClosedSlots {
     end_slot: Slot,
     /// The first open slot.
     decided_end: Slot,
+    /// Earlier slots may lack events. The events' head may be later than the poll's first.
+    complete_start: Slot,
     /// The unfinished positions before `end_slot` that the ledger has not dropped.
     positions: BTreeSet<ListPosition>,
 }
@@ -167,19 +170,23 @@ impl Follower {
         let (epoch, parameters) = (client.fetch_latest_epoch().await?, client.parameters());
         let slot = self.estimate_slot(&epoch, head).await;
         let retained_start = self.find_retained_start(&epoch, head).await?;
-        self.check_boundary(retained_start)?;
+        self.check_expiry(self.get_required_slot(), retained_start)?;
 
-        let is_start_open = self.cursor.is_start_open();
+        let (is_start_open, required_slot) =
+            (self.cursor.is_start_open(), self.get_required_slot());
         let start = self.progress.closed_end.max(if is_start_open { retained_start } else { 0 });
         let mut closed = None;
         if head.is_some() {
             self.revisit_undecided(retained_start).await;
             closed = self.read_closed_slots(&epoch, start).await?;
+        } else {
+            self.remove_denied(..ListPosition::from_slot(retained_start));
         }
         // Without events, every slot counts as open, and the boundary stays.
         let has_events = closed.is_some();
         let closed = closed.unwrap_or(ClosedSlots { end_slot: start, ..ClosedSlots::default() });
         self.progress.decided_end = closed.decided_end;
+        self.check_expiry(required_slot, closed.complete_start)?;
         self.check_waiting(&closed.positions, retained_start)?;
         self.search_guarantees(self.cursor.undecided.clone()).await;
 
@@ -188,6 +195,9 @@ impl Follower {
             false => self.list_open_slots(&epoch, closed.end_slot.max(retained_start), slot).await,
         };
         let end_slot = *listed_end.as_ref().unwrap_or(&closed.end_slot);
+        if let Some(slot) = required_slot.filter(|_| end_slot > closed.end_slot) {
+            self.check_listed_slot(&epoch, slot.max(closed.end_slot)).await?;
+        }
         // If too few validators list the open slots, events still show what the ledger has certified.
         let is_near_head = head.is_some_and(|head| {
             get_head_slot(parameters, &head) < closed.end_slot.saturating_add(MIN_SLOTS_PER_POLL)
@@ -280,22 +290,35 @@ impl Follower {
         self.cursor.get_required_slot().map(|slot| slot.max(self.progress.scanned_end))
     }
 
-    /// Fails if a slot has expired before the follower has seen its reports.
-    fn check_boundary(&self, retained_start: Slot) -> Result<(), Error> {
-        self.check_expiry(self.get_required_slot(), retained_start)
+    /// Fails if `first_slot` has expired during its listing, in which validators then omit its reports.
+    async fn check_listed_slot(&self, epoch: &Epoch, first_slot: Slot) -> Result<(), Error> {
+        let (client, parameters) = (&self.client, self.client.parameters());
+        if first_slot >= parameters.get_oldest_retained_anchor(client.get_current_slot() + 1) {
+            return Ok(());
+        }
+        let head = match client.get_ledger_head() {
+            // One validator's recent head may still be older than those of the listers.
+            Some(head) => Some(client.poll_all_heads(head).boxed().await?.0),
+            None => None,
+        };
+        self.check_expiry(Some(first_slot), self.find_retained_start(epoch, head).await?)
+    }
+
+    /// Removes the denied positions of `range`, for which the ledger has no entry.
+    fn remove_denied(&mut self, range: impl RangeBounds<ListPosition>) {
+        for position in self.progress.denied.range(range) {
+            self.candidates.remove(position);
+            self.cursor.undecided.remove(position);
+        }
     }
 
     /// Fails if a report that may be certified has expired: one of `positions`, an undecided one or
     /// a candidate.
     fn check_waiting(
-        &mut self,
+        &self,
         positions: &BTreeSet<ListPosition>,
         retained_start: Slot,
     ) -> Result<(), Error> {
-        let denied = &self.progress.denied;
-        let is_waiting = |each: &_| !denied.contains(each) || each.anchor_slot >= retained_start;
-        self.candidates.retain(|position, _| is_waiting(position));
-        self.cursor.undecided.retain(is_waiting);
         let first =
             [positions.first(), self.cursor.undecided.first(), self.candidates.keys().next()];
         let first_slot = first.into_iter().flatten().map(|position| position.anchor_slot).min();
@@ -349,7 +372,8 @@ impl Follower {
             _ => get_base_scope(&self.cursor),
         };
         positions.retain(|each| each.anchor_slot < end_slot && !self.cursor.is_finished(each));
-        Ok(Some(ClosedSlots { end_slot, decided_end: decisions.closed_end, positions }))
+        let Decisions { closed_end: decided_end, complete_start, .. } = decisions;
+        Ok(Some(ClosedSlots { end_slot, decided_end, complete_start, positions }))
     }
 
     /// Looks up the undecided positions of a few slots: the expired ones, and then the others in turn.
@@ -374,9 +398,8 @@ impl Follower {
         let range =
             ListPosition::from_slot(anchor_slots.start)..ListPosition::from_slot(anchor_slots.end);
         let candidates = self.candidates.range(range.clone()).map(|(position, _)| position);
-        for position in
-            Vec::from_iter(candidates.chain(self.cursor.undecided.range(range)).copied())
-        {
+        let waiting = candidates.chain(self.cursor.undecided.range(range.clone()));
+        for position in Vec::from_iter(waiting.copied()) {
             let Some(decision) = decisions.get(&position) else { continue };
             self.progress.denied.remove(&position);
             self.record_heights([(position, decision)]);
@@ -385,6 +408,9 @@ impl Follower {
                 self.cursor.undecided.remove(&position);
             }
         }
+        // What is still denied in a closed slot was never registered before that slot expired.
+        let closed_end = ListPosition::from_slot(decisions.closed_end);
+        self.remove_denied(range.start..closed_end.clamp(range.start, range.end));
     }
 
     fn record_heights(&mut self, decisions: impl IntoIterator<Item = (ListPosition, Decision)>) {

@@ -196,7 +196,7 @@ impl Client {
             answers.len() >= DECISION_SAMPLE_SIZE
                 || answers.iter().any(|events| events.len() == entry_count)
         };
-        Ok(self.ask_until(present, request, is_enough).await?.concat())
+        Ok(self.ask_sample(present, request, is_enough).await?.concat())
     }
 
     /// Returns one page for each of `starts`. They may have different heads.

@@ -36,7 +36,7 @@ impl Client {
             let present = &self.fetch_present_epoch().await?;
             let request =
                 |peer: PeerDetails| async move { self.request_voters(present, &peer).await };
-            let (head, keys) = self.ask_until(present, request, |_| true).await?.remove(0);
+            let (head, keys) = self.ask_sample(present, request, |_| true).await?.remove(0);
             if self.has_bls_quorum(&head) && keys.voters().hash() == head.header.next_voters_hash {
                 return Ok((head, keys.export_for_evm(&self.network().id())));
             }

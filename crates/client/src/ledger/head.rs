@@ -1,6 +1,6 @@
 //! Decides which headers to trust, and keeps the latest.
 //!
-//! Retired keys can sign any history. So a header is trusted only if a quorum of its signers are in
+//! Retired or future keys can sign any history. So a header is trusted only if a quorum of its signers are in
 //! the roster that the authority has signed for the present. A ledger that has halted before a
 //! replacement may have no such header, and then more than a third of that roster must name it.
 
@@ -17,7 +17,10 @@ use coreguard_ledger::{
 use coreguard_protocol::{ChainView, Epoch, PeerDetails, Slot, ValIndex};
 use coreguard_runtime::{Pool, run_blocking};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::{
+    sync::OnceCell,
+    time::{Instant, sleep, sleep_until, timeout},
+};
 
 use super::request::{CATCH_UP_WAIT, Failure};
 use crate::{Client, Error, client::REQUEST_TIMEOUT};
@@ -43,6 +46,8 @@ pub(crate) struct LedgerCache {
     /// See [`Client::trust_last_known_roster`], whose clients share `unconfirmed`.
     trusts_last_roster: bool,
     unconfirmed: OnceLock<Arc<Self>>,
+    /// Set once the clock has been compared with the validators'.
+    pub(crate) clock_sync: OnceCell<()>,
 }
 
 #[derive(Default)]
@@ -126,6 +131,14 @@ impl Client {
         if self.is_head_recent(&head) {
             return Ok((head, Ok(())));
         }
+        self.poll_all_heads(head).await
+    }
+
+    /// As [`Self::poll_ledger_head`], but it asks all validators for a later head than `head`.
+    pub(crate) async fn poll_all_heads(
+        &self,
+        head: Header,
+    ) -> Result<(Header, Result<(), Error>), Error> {
         let present = &self.fetch_present_epoch().await?;
         let request = |_, peer: PeerDetails| async move {
             self.request_trusted(present, &peer, Default::default(), &ReadQuery::Head).await
@@ -161,7 +174,7 @@ impl Client {
         let is_enough = |heads: &[Header]| {
             heads.len() >= STALE_SAMPLE_SIZE || heads.iter().any(|head| self.is_head_recent(head))
         };
-        let heads = self.ask_until(present, request, is_enough).await?;
+        let heads = self.ask_sample(present, request, is_enough).await?;
         self.ledger.state.lock().sample_time = Some(Instant::now());
         Ok(self.get_ledger_head().unwrap_or(heads[0]))
     }
@@ -261,6 +274,8 @@ impl Client {
 
     /// Returns the current epoch, or the last one if the schedule is known to have ended.
     pub(super) async fn fetch_present_epoch(&self) -> Result<Arc<Epoch>, Error> {
+        // A slow clock would select a retired roster, whose keys may have leaked.
+        self.ledger.clock_sync.get_or_init(async || _ = Box::pin(self.sync_clock()).await).await;
         let slot = self.get_current_slot();
         if self.ledger.state.lock().schedule_slot != Some(slot) {
             match self.ledger.trusts_last_roster {
@@ -292,8 +307,9 @@ impl Client {
         mut bounds: (Position, Duration),
         query: &ReadQuery,
     ) -> Result<ReadReply, Failure> {
-        let mut deadline = None;
+        let (mut deadline, mut later_present) = (None, None::<Arc<Epoch>>);
         loop {
+            let present = later_present.as_deref().unwrap_or(present);
             let reply = self.request_reply(peer, bounds, query).await?;
             let header = reply.head.header;
             if self.ledger.state.lock().recent_heads.contains(&header) {
@@ -305,6 +321,13 @@ impl Client {
                 self.verify_signatures(peer, &voters, reply.head.clone()).await?;
                 self.ledger.record_head(header);
                 return Ok(reply);
+            }
+            // Future validators can sign any history too, so only a slow clock explains their head.
+            if voters.index() > present.index() && later_present.is_none() {
+                Box::pin(self.sync_clock()).await;
+                later_present =
+                    Some(self.fetch_present_epoch().await.map_err(|_| Failure::Refused)?);
+                continue;
             }
             // The present roster signs from the second block of its epoch on.
             let deadline = *deadline.get_or_insert(Instant::now() + self.get_max_head_age());
@@ -321,13 +344,12 @@ impl Client {
         }
     }
 
-    /// A roster after the `present` one only shows that the local clock is slow.
     fn has_present_signers(&self, present: &Epoch, voters: &Epoch, head: &CertifiedHeader) -> bool {
         let is_present = |index: &ValIndex| {
             let signer = voters.roster().validators.get(usize::from(*index));
             signer.is_some_and(|signer| present.find_validator(&signer.ed25519).is_some())
         };
-        voters.index() >= present.index()
+        voters.index() == present.index()
             || head.signatures.iterate_signers().filter(is_present).count()
                 >= self.parameters().quorum()
     }

@@ -1,7 +1,7 @@
 //! Collects finality proofs.
 
 use coreguard_ledger::{
-    Certification, Entry, FinalityProof, Header, ReadAnswer, ReadQuery, ReadReply,
+    Certification, Entry, FinalityProof, Header, ReadAnswer, ReadQuery, ReadReply, VerifiedFinality,
 };
 use coreguard_protocol::{Epoch, PeerDetails, VerifiedGuarantee};
 use coreguard_runtime::{Pool, run_blocking};
@@ -52,6 +52,27 @@ impl Client {
         }
     }
 
+    /// Returns whether the present validators prove the event of `proof` too, which the retired keys of
+    /// its voters could have forged. It is `None` if its anchor slot's events are no longer kept.
+    ///
+    /// A late decision can be withheld, so `false` does not prove a forgery.
+    pub async fn confirm_finality(&self, proof: &VerifiedFinality) -> Result<Option<bool>, Error> {
+        let (entry, mut head) = (proof.event.entry, self.fetch_ledger_head().await?);
+        let catch_up = async {
+            while head.height < proof.event.height {
+                head = self.wait_for_ledger_head(head.get_position()).await;
+            }
+        };
+        let _ = tokio::time::timeout(2 * self.get_max_head_age(), catch_up).await;
+        if entry.anchor_slot < head.history_start {
+            return Ok(None);
+        }
+        let slots = entry.anchor_slot..entry.anchor_slot.saturating_add(1);
+        Ok(Some(
+            self.fetch_slot_events(&[entry.core], slots).await?[0].events.contains(&proof.event),
+        ))
+    }
+
     /// Returns `None` if a sample of validators has no proof.
     async fn fetch_finality_proof(&self, entry: Entry) -> Result<Option<FinalityProof>, Error> {
         let present = &self.fetch_present_epoch().await?;
@@ -60,7 +81,7 @@ impl Client {
         let is_enough = |proofs: &[Option<FinalityProof>]| {
             proofs.len() >= DECISION_SAMPLE_SIZE || proofs.iter().any(Option::is_some)
         };
-        Ok(self.ask_until(present, request, is_enough).await?.into_iter().flatten().next())
+        Ok(self.ask_sample(present, request, is_enough).await?.into_iter().flatten().next())
     }
 
     async fn request_proof(

@@ -81,18 +81,35 @@ impl Client {
                 verify(&header, answer).ok_or(Failure::Refused)
             }
         };
-        self.ask_until(&present, request, |_| true).await.map(|mut results| results.remove(0))
+        Ok(self.ask_until(self.order_peers(&present), request, |_| true).await?.remove(0))
     }
 
-    /// Runs `request` for further validators until `is_enough` accepts the results. Returns them if
-    /// there is any, also once no validator or no time is left.
-    pub(super) async fn ask_until<T, F: Future<Output = Result<T, Failure>>>(
+    /// As [`Self::ask_until`], for an answer that a validator can withhold. Only the first one that is
+    /// asked may be the same in each call, once any has answered.
+    pub(super) async fn ask_sample<T, F: Future<Output = Result<T, Failure>>>(
         &self,
         present: &Epoch,
         request: impl Fn(PeerDetails) -> F,
         is_enough: impl Fn(&[T]) -> bool,
     ) -> Result<Vec<T>, Error> {
-        let (mut peers, mut requests) = (self.order_peers(present), FuturesUnordered::new());
+        let mut peers = self.order_peers(present);
+        if self.ledger.get_preferred_peer().is_some() {
+            self.shuffle(&mut peers[1..]);
+        }
+        let results = self.ask_until(peers, request, is_enough).await;
+        // Only the bootstrap peers may be reachable.
+        results.inspect_err(|_| self.ledger.forget_preferred_peer())
+    }
+
+    /// Runs `request` for further `peers` until `is_enough` accepts the results. Returns them if
+    /// there is any, also once no peer or no time is left.
+    async fn ask_until<T, F: Future<Output = Result<T, Failure>>>(
+        &self,
+        peers: Vec<PeerDetails>,
+        request: impl Fn(PeerDetails) -> F,
+        is_enough: impl Fn(&[T]) -> bool,
+    ) -> Result<Vec<T>, Error> {
+        let (mut peers, mut requests) = (peers.into_iter(), FuturesUnordered::new());
         let (mut results, mut refusal_count, mut start_count) = (Vec::new(), 0, 1);
         let start = Instant::now();
         let (deadline, mut hedge_time) = (start + READ_TIMEOUT, start + HEDGE_DELAY);
@@ -132,13 +149,13 @@ impl Client {
     }
 
     /// Returns the preferred validator, the bootstrap peers, and then the others in random order.
-    pub(super) fn order_peers(&self, present: &Epoch) -> std::vec::IntoIter<PeerDetails> {
+    fn order_peers(&self, present: &Epoch) -> Vec<PeerDetails> {
         let mut validators =
             Vec::from_iter(present.roster().validators.iter().map(Validator::to_peer));
         self.shuffle(&mut validators);
         let preferred = self.ledger.get_preferred_peer().into_iter();
         let peers = preferred.chain(self.bootstrap_peers.iter().cloned()).chain(validators);
         let mut listed = BTreeSet::new();
-        Vec::from_iter(peers.filter(|peer| listed.insert(peer.id.0))).into_iter()
+        Vec::from_iter(peers.filter(|peer| listed.insert(peer.id.0)))
     }
 }

@@ -1,7 +1,7 @@
 //! The proof that a report is certified, which verifies without a connection.
 
 use coreguard_protocol::{
-    ChainView, EpochIndex, NetworkId, RecordList, Schedule, ScheduleError,
+    ChainView, EpochIndex, NetworkId, RecordList, Schedule, ScheduleError, Slot,
     codec::{self, Decode, DecodeError, Encode},
     hex::to_hex,
 };
@@ -60,6 +60,10 @@ pub enum ProofError {
     UnknownVoters(EpochIndex),
     #[error("the proven event is not a certification")]
     NotCertified,
+    #[error(
+        "the proven event has anchor slot {anchor_slot}, which is after the voters' epoch {voter_epoch}"
+    )]
+    RetiredVoters { anchor_slot: Slot, voter_epoch: EpochIndex },
     #[error(transparent)]
     Schedule(#[from] ScheduleError),
     #[error(transparent)]
@@ -105,6 +109,11 @@ impl FinalityProof {
         let (_, event) = event.verify(&header, known.parameters().core_count())?;
         if event.kind != EventKind::Certified {
             return Err(ProofError::NotCertified);
+        }
+        // The voters of a certification are those of the time of the block that has listed its entry.
+        let (anchor_slot, voter_epoch) = (event.entry.anchor_slot, header.voter_epoch);
+        if known.parameters().get_epoch_index(anchor_slot) > voter_epoch {
+            return Err(ProofError::RetiredVoters { anchor_slot, voter_epoch });
         }
         let known_epoch = known.get_latest_epoch(header.voter_epoch);
         let are_voters_confirmed = (0..)

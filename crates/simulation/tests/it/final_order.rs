@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use coreguard_client::{Client, Error, LedgerCursor, LedgerFollower, PackageFilter};
-use coreguard_ledger::FinalityProof;
+use coreguard_ledger::{FinalityProof, Header};
 use coreguard_protocol::{
     ChainView, Schedule, Slot, WorkPackageHash, codec::Encode, messages::kind,
 };
@@ -14,7 +14,7 @@ use futures::future::join;
 use tokio::time::{Instant, timeout};
 
 use crate::{
-    ledger_reads::{create_config, rewrite_reads},
+    ledger_reads::{create_config, create_synced_client, rewrite_reads, sign_header},
     support::*,
 };
 
@@ -84,7 +84,7 @@ fn live_late_and_resumed_followers_have_one_order_despite_faults() {
 #[test]
 fn follower_has_one_connection_and_each_package_within_three_blocks() {
     run_with(create_config(9), async |cluster| {
-        let client = cluster.create_client();
+        let client = create_synced_client(cluster).await;
         let mut follower = client.follow_ledger(create_cursor(cluster, 0)).unwrap();
         for _ in 0..20 {
             let submit = async {
@@ -96,7 +96,7 @@ fn follower_has_one_connection_and_each_package_within_three_blocks() {
             assert_eq!(found[0].2, package.hash());
             assert!(receipt_time.elapsed() < Duration::from_secs(3));
         }
-        assert_eq!(client.endpoint().get_stats().dial_count, 1);
+        assert_eq!(client.endpoint().get_stats().dial_count, 3 + 1);
     });
 }
 
@@ -187,6 +187,32 @@ fn proof_waits_for_its_block_and_no_altered_byte_changes_what_it_shows() {
 }
 
 #[test]
+fn retired_keys_forge_no_proof_of_a_later_package() {
+    run_with(ClusterConfig { epoch_count: 2, ..ClusterConfig::new(1, 6) }, async |cluster| {
+        let successors = Vec::from_iter((0..5).map(|index| cluster.replace_validator(index, 1)));
+        cluster.append_record(100, |_| {});
+        cluster.publish_schedule().await;
+        cluster.restart(successors).await;
+        cluster.wait_for_slot(cluster.parameters().get_epoch_start(8)).await;
+        let (package, client) = (prepare_small(cluster, 1), cluster.create_client());
+        let receipt = certify(cluster, &package).await;
+        let mut proof = client.wait_for_finality_proof(receipt.guarantee()).await.unwrap();
+
+        // Those keys can still state an anchor slot of their own term.
+        let mut verified = proof.verify(&cluster.schedule).unwrap();
+        assert_eq!(client.confirm_finality(&verified).await.unwrap(), Some(true));
+        verified.event.entry.anchor_slot = 5;
+        assert_eq!(client.confirm_finality(&verified).await.unwrap(), Some(false));
+
+        let keys = Vec::from_iter((0..5).map(|host| cluster.get_host(host).get_key()));
+        let header = Header { voter_epoch: 0, ..proof.certification.head.header };
+        proof.certification.head = sign_header(header, &keys);
+        let error = proof.verify(&cluster.schedule).unwrap_err();
+        assert!(error.to_string().contains("after the voters' epoch 0"), "{error}");
+    });
+}
+
+#[test]
 fn followers_do_not_displace_the_connection_of_a_builder() {
     run_with(create_config(6), async |cluster| {
         let (package, builder) = (prepare_small(cluster, 0), cluster.create_client());
@@ -210,7 +236,7 @@ fn followers_do_not_displace_the_connection_of_a_builder() {
 #[test]
 fn follower_dials_one_validator_per_long_poll_in_a_halt() {
     run_with(create_config(24), async |cluster| {
-        let client = cluster.create_client();
+        let client = create_synced_client(cluster).await;
         let mut follower = client.follow_ledger(create_cursor(cluster, 0)).unwrap();
         certify_small(cluster, 0).await;
         read_packages(&mut follower, 1).await;
@@ -221,7 +247,7 @@ fn follower_dials_one_validator_per_long_poll_in_a_halt() {
             }));
         }
         timeout(Duration::from_secs(60), follower.next_package()).await.unwrap_err();
-        assert!(client.endpoint().get_stats().dial_count <= 8);
+        assert!(client.endpoint().get_stats().dial_count <= 3 + 8);
 
         cluster.list_hosts().for_each(|host| cluster.get_host(host).behavior.lock().rewrite = None);
         let package = certify_small(cluster, 0).await;

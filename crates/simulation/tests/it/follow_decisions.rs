@@ -4,18 +4,21 @@
 
 use std::{collections::BTreeSet, slice, sync::Arc, time::Duration};
 
-use coreguard_client::{Cursor, Error, Follower, SubmitOptions};
+use coreguard_client::{Cursor, Error, Follower, SubmitOptions, Verdict};
 use coreguard_coding::hash_many;
+use coreguard_ledger::{Entry, EventKind, Message, ReadAnswer, ReadReply, Request};
 use coreguard_protocol::{
     ChainView, Slot, WorkPackageHash, codec,
     hex::to_hex,
     messages::{GuaranteeKey, ListPosition, kind},
 };
 use coreguard_simulation::{Cluster, ClusterConfig, TestPackage, get_peer};
-use tokio::time::timeout;
+use futures::future::join_all;
+use tokio::time::{sleep, timeout};
 
 use crate::{
     follow::{collect_hashes, create_cursor, resume_from, sort_hashes},
+    ledger_reads::rewrite_reads,
     support::*,
 };
 
@@ -242,5 +245,138 @@ fn follower_returns_what_the_ledger_has_certified_while_too_few_validators_list(
         }
         let mut follower = start_follower(cluster);
         assert_eq!(collect_hashes(cluster, &mut follower, 3).await, sort_hashes(&packages));
+    });
+}
+
+/// Returns a cursor that owes the packages from `first_slot` on.
+fn create_cursor_at(cluster: &Cluster, first_slot: Slot) -> Cursor {
+    let filter = create_cursor(cluster, None).filter().clone();
+    Cursor::new(cluster.schedule.network(), filter, first_slot)
+}
+
+/// Waits until `slot` is the oldest retained one.
+async fn wait_until_oldest(cluster: &Cluster, slot: Slot) {
+    assert!(cluster.wait_until(200, |cluster| get_retained_start(cluster, 0) == slot).await);
+}
+
+/// A slot that has closed by its expiry may have had certified reports that no block has listed.
+#[test]
+fn slot_that_expires_before_its_events_arrive_is_an_error() {
+    run_with(ClusterConfig { block_ms: Some(1_000), ..create_config(30) }, async |cluster| {
+        let slot = cluster.get_slot();
+        wait_until_oldest(cluster, slot).await;
+        sleep(Duration::from_millis(4_500)).await;
+        for host in cluster.list_hosts() {
+            rewrite_reads(cluster, host, move |reply| {
+                let is_stalled = matches!(reply.answer, ReadAnswer::Ranges(_))
+                    && reply.head.header.retained_start == slot;
+                (!is_stalled).then(|| codec::encode(&reply))
+            });
+        }
+        let mut follower = resume_from(cluster, &create_cursor_at(cluster, slot));
+        let result = timeout(Duration::from_secs(30), follower.next_package()).await;
+        assert!(matches!(result, Ok(Err(Error::ExpiredCursor { .. }))), "{result:?}");
+    });
+}
+
+/// Adds to the faults of each host that it proves no event to a client.
+fn withhold_events(cluster: &Cluster) {
+    for host in &cluster.hosts {
+        let rewrite = &mut host.behavior.lock().rewrite;
+        let mut earlier = rewrite.take().unwrap_or_else(|| Box::new(|_, message| Some(message)));
+        *rewrite = Some(Box::new(move |context, message| match codec::decode(&message) {
+            Ok(ReadReply { head, answer: ReadAnswer::Ranges(_) }) => {
+                Some(codec::encode(&ReadReply { head, answer: ReadAnswer::Head }))
+            }
+            _ => earlier(context, message),
+        }));
+    }
+}
+
+#[test]
+fn slot_that_expires_before_its_listings_arrive_is_an_error() {
+    run_with(ClusterConfig { block_ms: Some(1_000), ..create_config(30) }, async |cluster| {
+        let package = certify_small(cluster, 0).await;
+        let cursor = create_cursor_at(cluster, package.signed.anchor_slot);
+        withhold_events(cluster);
+        wait_until_oldest(cluster, package.signed.anchor_slot - 1).await;
+        cluster.link.delay = Duration::from_millis(100);
+        let followers = Vec::from_iter((0..18).map(|_| resume_from(cluster, &cursor)));
+        let follow = async |(delay_secs, mut follower): (u64, Follower)| {
+            sleep(Duration::from_secs(delay_secs)).await;
+            let result = timeout(Duration::from_secs(60), follower.next_package()).await;
+            result.expect("a follower has skipped the package").is_ok()
+        };
+        let results = join_all((0..).zip(followers).map(follow)).await;
+        assert!(results[0] && !results[17], "{results:?}");
+    });
+}
+
+#[test]
+fn package_that_expires_while_pending_is_an_error_without_its_events() {
+    run_with(create_config(60), async |cluster| {
+        create_pending_package(cluster).await;
+        let mut follower = start_follower(cluster);
+        assert_eq!(collect_hashes(cluster, &mut follower, 5).await, []);
+        withhold_events(cluster);
+        expect_expiry(cluster, follower, 50).await;
+    });
+}
+
+#[test]
+fn lying_bootstrap_peers_do_not_withhold_a_late_decision() {
+    run_with(create_config(1_000), async |cluster| {
+        let package = create_pending_package(cluster).await;
+        end_faults(cluster);
+        cluster.wait_slots(40).await;
+        cluster.hosts[0].settings.bootstrap_peers = Vec::from_iter((0..3).map(get_peer));
+        for host in 0..3 {
+            rewrite_reads(cluster, host, |mut reply| {
+                if let ReadAnswer::Decisions(proofs) = &mut reply.answer {
+                    proofs.clear();
+                }
+                Some(codec::encode(&reply))
+            });
+        }
+        let client = cluster.create_client();
+        let wait_for_certification = async {
+            let (slot, hash) = (package.signed.anchor_slot, package.hash());
+            while !matches!(client.fetch_verdict(0, slot, hash).await, Ok(Verdict::Certified(_))) {}
+        };
+        timeout(Duration::from_secs(5), wait_for_certification).await.unwrap();
+
+        let client = cluster.create_client();
+        let guarantee = client.find_guarantee(GuaranteeKey::Package(package.hash())).await.unwrap();
+        let proof = timeout(Duration::from_secs(60), client.wait_for_finality_proof(&guarantee));
+        proof.await.unwrap().unwrap();
+    });
+}
+
+#[test]
+fn invented_entry_does_not_list_the_package_of_another_core() {
+    run_with(create_config(1_000), async |cluster| {
+        let (package, client) = (prepare_small(cluster, 1), cluster.create_client());
+        let invented =
+            Entry { core: 0, ..Entry::from(certify(cluster, &package).await.guarantee()) };
+        // No block then lists the entry again between its slot's settlement and its closure.
+        cluster
+            .wait_for_slot(cluster.parameters().get_settled_slot(invented.anchor_slot) - 11)
+            .await;
+        cluster.get_host(0).behavior.lock().rewrite = Some(Box::new(move |_, message| {
+            let Ok(Request::Deliver(mut envelope)) = codec::decode(&message) else {
+                return Some(message);
+            };
+            if let Message::Contribution(contribution) = &mut envelope.message {
+                contribution.entries.push(invented);
+            }
+            Some(codec::encode(&Request::Deliver(envelope)))
+        }));
+        let slots = invented.anchor_slot..invented.anchor_slot + 1;
+        let fetch_events = async || client.fetch_slot_events(&[0], slots.clone()).await.unwrap();
+        while fetch_events().await[0].closed_end < slots.end {
+            cluster.wait_slots(1).await;
+        }
+        assert_eq!(list_packages(cluster).await, []);
+        assert_eq!(fetch_events().await[0].events[0].kind, EventKind::Undecided);
     });
 }

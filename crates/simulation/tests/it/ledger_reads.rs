@@ -3,6 +3,7 @@
 #![allow(clippy::unwrap_used, reason = "a panic fails the test")]
 
 use std::{
+    ops::Range,
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering},
@@ -11,19 +12,31 @@ use std::{
 };
 
 use bytes::Bytes;
-use coreguard_client::{Client, Error, Verdict};
+use coreguard_client::{Client, ClientConfig, Error, Verdict};
 use coreguard_ledger::{
     Ballot, CertifiedHeader, EventKind, Header, RangeQuery, RangeStart, Read, ReadAnswer,
     ReadQuery, ReadReply, Request, Signatures, Subject,
 };
-use coreguard_protocol::{Reason, Slot, codec, messages::kind};
-use coreguard_simulation::{Cluster, ClusterConfig, HostIndex, TestPackage};
+use coreguard_protocol::{
+    ChainView, EpochIndex, Reason, Schedule, SigningKey, Slot, codec, messages::kind,
+};
+use coreguard_runtime::TokioClock;
+use coreguard_simulation::{Cluster, ClusterConfig, HostIndex, TestPackage, get_peer};
 use tokio::time::{Instant, timeout};
 
 use crate::support::*;
 
 pub fn create_config(validator_count: u16) -> ClusterConfig {
     ClusterConfig { block_ms: Some(1_000), ..ClusterConfig::new(1, validator_count) }
+}
+
+/// Returns a client that has compared its clock with three validators, and has closed those connections.
+pub async fn create_synced_client(cluster: &mut Cluster) -> Client {
+    let client = cluster.create_client();
+    client.sync_clock().await;
+    assert!(cluster.wait_until(60, |_| client.endpoint().get_stats().connection_count == 0).await);
+    assert_eq!(client.endpoint().get_stats().dial_count, 3);
+    client
 }
 
 fn get_head(cluster: &Cluster, host: HostIndex) -> Header {
@@ -54,7 +67,7 @@ fn one_connection_proves_each_verdict() {
     let mut config = ClusterConfig { uses_bls_keys: true, ..create_config(6) };
     config.parameters.retention_slots = 30;
     run_with(config, async |cluster| {
-        let (unsent, client) = (prepare_small(cluster, 0), cluster.create_client());
+        let (client, unsent) = (create_synced_client(cluster).await, prepare_small(cluster, 0));
         let packages = certify_series(cluster, 3).await;
         assert_eq!(fetch_verdict(&client, &unsent).await, Verdict::Pending);
         let verdict = fetch_verdict(&client, &packages[1]).await;
@@ -199,6 +212,71 @@ fn ledger_is_read_after_the_end_of_the_schedule() {
     });
 }
 
+/// Returns `header` with the precommits of `keys`, which have the first validator indices.
+pub fn sign_header(header: Header, keys: &[SigningKey]) -> CertifiedHeader {
+    let subject = Subject::Precommit(header.compute_hash());
+    let ballot = Ballot { parent_hash: header.parent_hash, round: 0, subject };
+    let message = codec::encode(&(b"coreguard_ledger_ballot", ballot));
+    let individual = (0..).zip(keys.iter().map(|key| key.sign(&message))).collect();
+    CertifiedHeader { header, round: 0, signatures: Signatures { aggregate: None, individual } }
+}
+
+/// Makes `host` send heads of `voter_epoch` that retain nothing, with the signatures of `signers`.
+/// Returns their count.
+fn forge_heads(
+    cluster: &Cluster,
+    host: HostIndex,
+    voter_epoch: EpochIndex,
+    signers: Range<HostIndex>,
+) -> Arc<AtomicUsize> {
+    let keys = Vec::from_iter(signers.map(|host| cluster.get_host(host).get_key()));
+    let lie_count = Arc::new(AtomicUsize::new(0));
+    let count = lie_count.clone();
+    rewrite_reads(cluster, host, move |reply| {
+        let header = Header { voter_epoch, retained_start: Slot::MAX, ..reply.head.header };
+        count.fetch_add(1, Ordering::Relaxed);
+        Some(codec::encode(&ReadReply { head: sign_header(header, &keys), ..reply }))
+    });
+    lie_count
+}
+
+#[test]
+fn future_validators_show_no_false_head() {
+    run_with(ClusterConfig { epoch_count: 10, ..create_config(6) }, async |cluster| {
+        (0..5).for_each(|index| _ = cluster.replace_validator(index, 1));
+        cluster.publish_schedule().await;
+        cluster.wait_slots(1).await;
+        let lie_count = forge_heads(cluster, 5, 14, 6..11);
+        cluster.hosts[0].settings.bootstrap_peers = vec![get_peer(5)];
+        let client = cluster.create_client();
+        client.schedule().extend(cluster.schedule.get_records(0, usize::MAX)).unwrap();
+        let head = client.fetch_ledger_head().await.unwrap();
+        assert!(head.retained_start == 0 && lie_count.load(Ordering::Relaxed) > 0, "{head:?}");
+    });
+}
+
+#[test]
+fn retired_keys_show_no_false_head_to_a_client_with_a_slow_clock() {
+    run_with(ClusterConfig { epoch_count: 2, ..ClusterConfig::new(1, 6) }, async |cluster| {
+        let successors = Vec::from_iter((0..5).map(|index| cluster.replace_validator(index, 1)));
+        cluster.append_record(100, |_| {});
+        cluster.publish_schedule().await;
+        cluster.restart(successors).await;
+        cluster.wait_for_slot(cluster.parameters().get_epoch_start(8)).await;
+
+        let lie_count = forge_heads(cluster, 5, 0, 0..5);
+        let schedule = Arc::new(Schedule::new(cluster.schedule.network().clone()));
+        let config = ClientConfig {
+            clock: Arc::new(TokioClock::new(cluster.parameters().get_slot_start(0))),
+            seed: [1; 32].into(),
+            bootstrap_peers: vec![get_peer(5)],
+            ..ClientConfig::new(schedule, cluster.network.bind(1_000, cluster.link))
+        };
+        let head = Client::new(config).unwrap().fetch_ledger_head().await.unwrap();
+        assert!(head.retained_start == 0 && lie_count.load(Ordering::Relaxed) > 0, "{head:?}");
+    });
+}
+
 #[test]
 fn retired_keys_show_no_false_head() {
     run_with(ClusterConfig { epoch_count: 2, ..create_config(6) }, async |cluster| {
@@ -208,22 +286,7 @@ fn retired_keys_show_no_false_head() {
         cluster.restart(successors).await;
         cluster.wait_for_slot(cluster.parameters().get_epoch_start(8)).await;
 
-        let keys = Vec::from_iter((0..5).map(|host| cluster.get_host(host).get_key()));
-        let lie_count = Arc::new(AtomicUsize::new(0));
-        let count = lie_count.clone();
-        rewrite_reads(cluster, 5, move |reply| {
-            let header = Header { voter_epoch: 0, retained_start: Slot::MAX, ..reply.head.header };
-            let subject = Subject::Precommit(header.compute_hash());
-            let ballot = Ballot { parent_hash: header.parent_hash, round: 0, subject };
-            let message = codec::encode(&(b"coreguard_ledger_ballot", ballot));
-            let individual = (0..).zip(keys.iter().map(|key| key.sign(&message))).collect();
-            let signatures = Signatures { aggregate: None, individual };
-            count.fetch_add(1, Ordering::Relaxed);
-            Some(codec::encode(&ReadReply {
-                head: CertifiedHeader { header, round: 0, signatures },
-                ..reply
-            }))
-        });
+        let lie_count = forge_heads(cluster, 5, 0, 0..5);
         while lie_count.load(Ordering::Relaxed) < 10 {
             let head = cluster.create_client().fetch_ledger_head().await.unwrap();
             assert!(head.voter_epoch >= 7 && head.retained_start == 0, "{head:?}");

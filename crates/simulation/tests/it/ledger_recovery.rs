@@ -38,7 +38,7 @@ async fn recover_ledger(cluster: &Cluster, operator: &Operator) -> Result<Height
         Authority::open(client.clone(), operator.planner.clone(), records_path).unwrap();
     let result = authority.recover_ledger(&state_path).await;
     cluster.schedule.extend(client.schedule().get_records(0, usize::MAX)).unwrap();
-    result.map_err(|error| match error {
+    result.map(|outcome| outcome.height).map_err(|error| match error {
         AuthorityError::Recovery(error) => error,
         error => panic!("{error}"),
     })
@@ -158,6 +158,101 @@ fn recovery_keeps_a_block_that_only_a_lost_validator_knows_to_be_final() {
         assert_eq!(get_head(cluster, (leader + 2) % 6).height, height);
         assert_eq!(recover_when_due(cluster, &operator).await.unwrap(), height + 2);
     });
+}
+
+/// Host 5 is behind, and has no lock. It is in no quorum of the last block.
+#[test]
+fn recovery_does_not_count_a_voter_whose_later_head_it_cannot_fetch() {
+    run_recovery(async |cluster, mut operator| {
+        cluster.wait_slots(2).await;
+        cluster.kill([5]);
+        cluster.wait_slots(4).await;
+        cluster.get_host(4).behavior.lock().rewrite = Some(Box::new(|context, message| {
+            let is_update = context.kind == kind::LEDGER && !context.is_initiator;
+            (!is_update || codec::decode::<Update>(&message).is_err()).then_some(message)
+        }));
+        lose_keys(cluster, &mut operator, 0..4).await;
+        cluster.restart([5]).await;
+        let result = recover_when_due(cluster, &operator).await;
+        assert!(matches!(result, Err(RecoveryError::TooFewVoters { actual: 1, .. })), "{result:?}");
+
+        let height = get_head(cluster, 4).height;
+        assert!(get_head(cluster, 5).height < height);
+        cluster.get_host(4).behavior.lock().rewrite = None;
+        assert!(recover_when_due(cluster, &operator).await.unwrap() > height);
+    });
+}
+
+#[test]
+fn recovery_does_not_count_a_voter_with_an_empty_disk() {
+    run_recovery(async |cluster, mut operator| {
+        cluster.wait_slots(2).await;
+        lose_keys(cluster, &mut operator, 0..4).await;
+        cluster.wipe_disk(5);
+        cluster.isolate(&[5]);
+        cluster.restart([5]).await;
+        let result = recover_when_due(cluster, &operator).await;
+        assert!(matches!(result, Err(RecoveryError::TooFewVoters { actual: 1, .. })), "{result:?}");
+    });
+}
+
+/// The five silent validators of that roster may have made later blocks final.
+#[test]
+fn recovery_needs_enough_voters_of_the_roster_that_a_locked_block_starts() {
+    run_recovery(async |cluster, mut operator| {
+        cluster.replace_validator(0, 4);
+        cluster.publish_schedule().await;
+        operator.state.validators = cluster.schedule.get_last_record().roster.validators.clone();
+        let start_slot = cluster.parameters().get_epoch_start(2);
+        let last_time = cluster.parameters().get_slot_start(start_slot - 1).as_millis() as u64;
+        let is_last =
+            |cluster: &Cluster| (0..6).all(|host| get_head(cluster, host).time_ms >= last_time);
+        assert!(cluster.wait_until(start_slot, is_last).await);
+        stall_messages(
+            cluster,
+            |message| matches!(message, Message::Vote(ballot, _) if matches!(ballot.subject, Subject::Precommit(_))),
+        );
+        cluster.wait_slots(3).await;
+        lose_keys(cluster, &mut operator, 1..5).await;
+        let result = recover_when_due(cluster, &operator).await;
+        assert!(matches!(result, Err(RecoveryError::TooFewVoters { actual: 1, .. })), "{result:?}");
+    });
+}
+
+/// The first run reaches no validator that answers the second. Without host 5, a further block is needed.
+#[test]
+fn repeated_recovery_sends_the_same_block() {
+    for unreached_hosts in [2..6, 2..5] {
+        run_recovery(async |cluster, mut operator| {
+            cluster.wait_slots(2).await;
+            let successors = lose_keys(cluster, &mut operator, 0..2).await;
+            cluster.wait_slots(8).await;
+            cluster.isolate(&successors);
+            let backups = Vec::from_iter(cluster.hosts.iter().map(|host| host.disk.snapshot()));
+            let result = recover_when_due(cluster, &operator).await;
+            let Err(RecoveryError::NotResumed { height, .. }) = result else {
+                panic!("{result:?}")
+            };
+            let first_head = get_head(cluster, 5);
+            assert_eq!(first_head.height, height);
+            cluster.kill([5]);
+            for host in unreached_hosts.clone() {
+                cluster.replace_disk(host, backups[usize::from(host)].clone());
+            }
+            cluster.restart(unreached_hosts.clone()).await;
+
+            let result = recover_when_due(cluster, &operator).await;
+            assert!(matches!(result, Err(RecoveryError::NotResumed { .. })), "{result:?}");
+            let head = get_head(cluster, 2);
+            let hash =
+                if unreached_hosts.contains(&5) { head.compute_hash() } else { head.parent_hash };
+            assert_eq!(hash, first_head.compute_hash());
+            cluster.isolate(&[]);
+            assert!(
+                cluster.wait_until(12, |cluster| get_head(cluster, 2).height > head.height).await
+            );
+        });
+    }
 }
 
 #[test]

@@ -20,11 +20,14 @@ use coreguard_protocol::{
     development,
     messages::{GuaranteeKey, NodeStatus, ScheduleRequest, kind},
 };
-use coreguard_simulation::{Cluster, ClusterConfig, HostIndex};
+use coreguard_simulation::{Cluster, ClusterConfig, HostIndex, get_peer};
 use coreguard_store::FileSystem;
 use futures::{FutureExt, future::join_all};
 
-use crate::{follow::collect_hashes, retired_rosters::create_new_client, support::*};
+use crate::{
+    follow::collect_hashes, ledger_reads::sign_header, retired_rosters::create_new_client,
+    support::*,
+};
 
 /// The key ID of the first validator that a retired authority key appoints.
 const FIRST_FALSE_KEY_ID: u16 = 600;
@@ -57,14 +60,14 @@ async fn rotate_without_first_validator(cluster: &mut Cluster) {
     let new_key = development::get_seed(500).derive_signing_key().public();
     append_signed(&cluster.schedule, 100, |record| record.next_authority = Some(new_key));
     cluster.publish_schedule().await;
-    cluster.kill(1..6);
+    cluster.kill(1..cluster.parameters().validator_count);
     cluster.restart([0]).await;
 }
 
-/// Returns a schedule in which the first authority key has appointed other validators at indices 1 to 5.
+/// Returns a schedule in which the first authority key has appointed other validators at all indices but 0.
 fn forge_schedule(cluster: &Cluster) -> Schedule {
     let forged = Schedule::new(cluster.schedule.network().clone());
-    for index in 1..6 {
+    for index in 1..cluster.parameters().validator_count {
         let id = FIRST_FALSE_KEY_ID + index;
         let entry = Validator::new(&development::get_seed(id.into()), get_address(id));
         append_signed(&forged, 1, |record| {
@@ -75,23 +78,28 @@ fn forge_schedule(cluster: &Cluster) -> Schedule {
     forged
 }
 
-/// Returns a head of the last record of [`forge_schedule`], which its validators have signed.
-fn forge_head(forged: &Schedule) -> CertifiedHeader {
-    let header = Header {
+/// Returns a header that commits to the records of `forged`.
+fn create_header(forged: &Schedule, voter_epoch: EpochIndex) -> Header {
+    Header {
         network_id: forged.network().id(),
         height: 1_000_000,
         time_ms: u64::MAX / 4,
-        voter_epoch: forged.end_epoch() - 1,
+        voter_epoch,
         schedule_end_epoch: forged.end_epoch(),
         schedule_hash: forged.compute_chain_hash(forged.end_epoch()).unwrap(),
         ..Header::default()
-    };
+    }
+}
+
+/// Returns a head of the last record of [`forge_schedule`], which its validators have signed.
+fn forge_head(forged: &Schedule) -> CertifiedHeader {
+    let header = create_header(forged, forged.end_epoch() - 1);
     let subject = Subject::Precommit(header.compute_hash());
     let ballot = Ballot { parent_hash: header.parent_hash, round: 0, subject };
     let message = (b"coreguard_ledger_ballot", ballot).encode();
     let get_key = |index| development::get_seed(u32::from(FIRST_FALSE_KEY_ID + index));
-    let individual =
-        (1..6).map(|index| (index, get_key(index).derive_signing_key().sign(&message)));
+    let individual = (1..forged.parameters().validator_count)
+        .map(|index| (index, get_key(index).derive_signing_key().sign(&message)));
     let signatures = Signatures { aggregate: None, individual: individual.collect() };
     let head = CertifiedHeader { header, round: 0, signatures };
     let keys = coreguard_ledger::VoterKeys::new(forged.get_last_record().roster, None);
@@ -225,6 +233,94 @@ fn empty_disk_and_new_client_prefer_the_validators_records_to_a_liars_with_a_hea
             client.fetch_schedule().await.unwrap();
             assert_eq!(client.schedule().end_epoch(), 102);
         }
+    });
+}
+
+/// Lets hosts 1 to 3 of twelve serve `forged` and `head`, and restarts the later hosts on slower links.
+async fn start_three_liars(cluster: &mut Cluster, forged: &Schedule, head: &CertifiedHeader) {
+    (1..4).for_each(|host| serve_records(cluster, host, forged.clone(), Some(head.clone())));
+    let link = cluster.link;
+    cluster.link.delay *= 10;
+    cluster.restart(4..12).await;
+    cluster.link = link;
+}
+
+async fn expect_true_records_in_new_clients(cluster: &mut Cluster) {
+    for _ in 0..30 {
+        let client = cluster.create_client();
+        client.fetch_schedule().await.unwrap();
+        assert_eq!(client.schedule().end_epoch(), cluster.schedule.end_epoch());
+    }
+}
+
+#[test]
+fn three_liars_with_a_forged_head_mislead_no_client() {
+    run_with(build_config(12), async |cluster| {
+        rotate_without_first_validator(cluster).await;
+        let forged = forge_schedule(cluster);
+        cluster.kill([0]);
+        start_three_liars(cluster, &forged, &forge_head(&forged)).await;
+        expect_true_records_in_new_clients(cluster).await;
+        // The bootstrap peers answer first, but they are not the only source.
+        cluster.hosts[0].settings.bootstrap_peers = Vec::from_iter((1..4).map(get_peer));
+        expect_true_records_in_new_clients(cluster).await;
+    });
+}
+
+#[test]
+fn three_liars_with_a_forged_head_mislead_no_validator() {
+    for has_head in [true, false] {
+        run_with(build_config(12), async |cluster| {
+            rotate_without_first_validator(cluster).await;
+            let forged = forge_schedule(cluster);
+            let head = forge_head(&forged);
+            if has_head {
+                (1..4).for_each(|host| {
+                    serve_records(cluster, host, forged.clone(), Some(head.clone()))
+                });
+                cluster.wait_for_slot(cluster.parameters().get_epoch_start(4)).await;
+                assert_eq!(get_schedule(cluster, 0).end_epoch(), 2, "the liars alone suffice");
+            }
+            cluster.kill([0]);
+            start_three_liars(cluster, &forged, &head).await;
+            cluster.wait_for_slot(cluster.parameters().get_epoch_start(5)).await;
+            for _ in 0..if has_head { 1 } else { 10 } {
+                if !has_head {
+                    cluster.wipe_disk(0);
+                }
+                cluster.restart([0]).await;
+                assert_eq!(restart_exited(cluster, 3).await, [0; 0]);
+                assert!(has_true_records(cluster, 0));
+            }
+        });
+    }
+}
+
+/// The first roster's keys are retired too, and sign a head of their own epoch.
+#[test]
+fn retired_validators_prove_no_record_to_a_client_that_knows_their_successors() {
+    run_with(build_config(6), async |cluster| {
+        let successors = Vec::from_iter((0..5).map(|index| cluster.replace_validator(index, 1)));
+        cluster.append_record(3, |_| {});
+        cluster.publish_schedule().await;
+        cluster.restart(successors).await;
+        let forged = Schedule::clone(&cluster.schedule);
+        cluster.wait_for_slot(cluster.parameters().get_epoch_start(8)).await;
+        let new_key = development::get_seed(500).derive_signing_key().public();
+        append_signed(&cluster.schedule, 100, |record| record.next_authority = Some(new_key));
+        cluster.publish_schedule().await;
+        cluster.wait_slots(2).await;
+
+        let known_records = forged.get_records(0, usize::MAX);
+        append_signed(&forged, 1_000, |_| {});
+        let keys = Vec::from_iter((0..5).map(|host| cluster.get_host(host).get_key()));
+        let head = sign_header(create_header(&forged, 0), &keys);
+        (0..3).for_each(|host| serve_records(cluster, host, forged.clone(), Some(head.clone())));
+        cluster.hosts[0].settings.bootstrap_peers = Vec::from_iter((0..3).map(get_peer));
+        let client = cluster.create_client();
+        client.schedule().extend(known_records).unwrap();
+        client.fetch_schedule().await.unwrap();
+        assert_eq!(client.schedule().end_epoch(), cluster.schedule.end_epoch());
     });
 }
 
