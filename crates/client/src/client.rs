@@ -27,7 +27,7 @@ use crate::{
     builders::BuilderCache,
     certification::CertifiedReports,
     read_retries::ReadRetries,
-    submit::{RunningPackages, SlowGuarantors},
+    submit::{RecentFailures, RecentGuarantees, RunningPackages},
 };
 
 /// The limit on one small request, including its handshake.
@@ -93,8 +93,11 @@ pub struct Client {
     pub(crate) schedule_fetcher: ScheduleFetcher,
     pub(crate) address_book: Arc<AddressBook>,
     pub(crate) clock: Arc<FlooredClock>,
-    pub(crate) slow_guarantors: Arc<SlowGuarantors>,
+    pub(crate) slow_guarantors: Arc<RecentFailures>,
+    /// The guarantors that have refused CE 252, which release 0.3.0 lacks.
+    pub(crate) outdated_guarantors: Arc<RecentFailures>,
     pub(crate) running_packages: Arc<RunningPackages>,
+    pub(crate) recent_guarantees: Arc<RecentGuarantees>,
     pub(crate) builders: Arc<BuilderCache>,
     pub(crate) read_retries: Arc<ReadRetries>,
     pub(crate) certified_reports: Arc<CertifiedReports>,
@@ -164,7 +167,9 @@ impl Client {
             endpoint,
             clock,
             slow_guarantors: Arc::default(),
+            outdated_guarantors: Arc::default(),
             running_packages: Arc::default(),
+            recent_guarantees: Arc::default(),
             builders: Arc::default(),
             read_retries: Arc::default(),
             certified_reports: Arc::default(),

@@ -38,7 +38,10 @@ enum Access {
 fn is_cancellable(stream_kind: u8, access: Access) -> bool {
     match stream_kind {
         // A builder may leave once its package has arrived.
-        kind::SUBMIT_PACKAGE | kind::SUBMIT_AND_WATCH | kind::SUBMIT_BUNDLE => false,
+        kind::SUBMIT_PACKAGE
+        | kind::SUBMIT_AND_WATCH
+        | kind::SUBMIT_BUNDLE
+        | kind::SUBMIT_DIRECT => false,
         // A message counts against its sender until the ledger has handled it.
         kind::LEDGER => false,
         kind::GET_SHARD | kind::COPY_SHARDS | kind::REPAIR_SHARDS => true,
@@ -148,6 +151,7 @@ impl Server {
             kind::SUBMIT_PACKAGE | kind::SUBMIT_AND_WATCH | kind::SUBMIT_BUNDLE => {
                 (Anyone, guarantor.handle_submission(request).boxed())
             }
+            kind::SUBMIT_DIRECT => (Anyone, guarantor.handle_direct_submission(request).boxed()),
             kind::WATCH_PACKAGE => (Anyone, guarantor.handle_watch(request).boxed()),
             kind::SHARE_BUNDLE => (Validators, guarantor.handle_bundle_share(request).boxed()),
             kind::SHARE_PACKAGE => (Validators, guarantor.handle_package_share(request).boxed()),

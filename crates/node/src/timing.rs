@@ -12,6 +12,11 @@ pub const JOB_ARRIVAL_TIMEOUT: Duration = Duration::from_secs(3);
 pub const FORWARDING_ADMISSION_TIMEOUT: Duration = Duration::from_millis(1_250);
 /// The time between two `Status::Progress` messages of a new job.
 pub const PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
+/// The least time between two `Status::Assured` messages of one stream.
+pub const ASSURANCE_STREAM_INTERVAL: Duration = Duration::from_millis(4);
+/// How long a builder that was sent a quorum has to end its stream, before the guarantor verifies that
+/// quorum itself. It covers an intercontinental round trip and the builder's last batch.
+pub const BUILDER_VERIFICATION_TIMEOUT: Duration = Duration::from_millis(300);
 /// Covers the time between the last check of a signature and its departure from the process.
 pub const RELEASE_MARGIN: Duration = Duration::from_millis(50);
 /// The time between two lengths that a lead announces to the end of a chained share.

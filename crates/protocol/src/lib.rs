@@ -59,7 +59,7 @@ pub use network::{Network, NetworkError, NetworkId, NetworkSpec};
 pub use package::{MAX_PACKAGE_LEN, Package, PackageError};
 pub use parameters::{MAX_CLOCK_SKEW, Parameters};
 pub use quota::{BLOCK_MS_RANGE, DEFAULT_BLOCK_MS, Quota};
-pub use receipt::{Receipt, ReceiptError, VerifiedReceipt};
+pub use receipt::{PartialReceipt, Receipt, ReceiptError, VerifiedReceipt};
 pub use record::{RecordList, Roster, RosterError, ScheduleRecord, SignedRecord, Validator};
 pub use refusal::{Reason, Refusal};
 pub use schedule::{ChainSuffix, Schedule, ScheduleError, extend_chain_hash};

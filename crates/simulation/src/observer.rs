@@ -229,7 +229,7 @@ impl Probe {
                 self.record_signature(guarantee.report.hash());
                 self.record_guarantee(&guarantee);
             }
-            (kind::SUBMIT_AND_WATCH | kind::WATCH_PACKAGE, false, _) => {
+            (kind::SUBMIT_AND_WATCH | kind::SUBMIT_DIRECT | kind::WATCH_PACKAGE, false, _) => {
                 if let Status::Guaranteed(guarantee) = codec::decode(message).ok()? {
                     self.record_guarantee(&guarantee);
                 }

@@ -14,8 +14,8 @@ use super::observer::Observer;
 use super::{ClockOffset, failover::SILENCE_TIMEOUT};
 use crate::{Client, Error, RequestError, ValidatorStatus};
 
-/// How long a guarantor that was late is tried after the others.
-const SLOW_PENALTY_DURATION: Duration = Duration::from_secs(60);
+/// How long a guarantor that was late is tried after the others, or an outdated one only as a lead.
+const PENALTY_DURATION: Duration = Duration::from_secs(60);
 /// Time between two probes of a group.
 pub(super) const PROBE_INTERVAL: Duration = Duration::from_millis(400);
 pub(super) const SIGNER_COUNT: usize = 2;
@@ -33,14 +33,14 @@ pub(super) struct Guarantor {
     pub validator: Validator,
 }
 
-/// When each recently slow guarantor was last slow. The transport tracks unreachable ones.
+/// When each guarantor was last added, during the last minute. The transport tracks unreachable ones.
 #[derive(Default)]
-pub(crate) struct SlowGuarantors(Mutex<BTreeMap<Public, Instant>>);
+pub(crate) struct RecentFailures(Mutex<BTreeMap<Public, Instant>>);
 
-impl SlowGuarantors {
+impl RecentFailures {
     pub(super) fn insert(&self, key: Public) {
         let mut times = self.0.lock();
-        times.retain(|_, time| time.elapsed() < SLOW_PENALTY_DURATION);
+        times.retain(|_, time| time.elapsed() < PENALTY_DURATION);
         times.insert(key, Instant::now());
     }
 
@@ -50,8 +50,8 @@ impl SlowGuarantors {
         self.0.lock().remove(key);
     }
 
-    fn get_time(&self, key: &Public) -> Option<Instant> {
-        self.0.lock().get(key).copied().filter(|time| time.elapsed() < SLOW_PENALTY_DURATION)
+    pub(super) fn get_time(&self, key: &Public) -> Option<Instant> {
+        self.0.lock().get(key).copied().filter(|time| time.elapsed() < PENALTY_DURATION)
     }
 }
 

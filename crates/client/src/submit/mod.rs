@@ -1,7 +1,8 @@
-//! Submitting packages over CE 200.
+//! Submitting packages over CE 200 and 252.
 //!
 //! `attempt` talks to one guarantor, `failover` decides which ones to try, `submission` connects
 //! the two for one package, and `outcome` decides what became of a package that they refuse.
+//! `direct` decides whether all three get the package, and `assembly` verifies their assurances.
 //! `report_check` compares its receipt with a report of the builder's own.
 //!
 //! `issuer` issues the same work as further packages, when `exposure` or `fallback` allow it, and
@@ -9,8 +10,10 @@
 //!
 //! `chain` pipelines the blocks of a rollup. `running` tells a child that its parent is in flight.
 
+mod assembly;
 mod attempt;
 mod chain;
+mod direct;
 mod error;
 mod exposure;
 mod failover;
@@ -35,8 +38,9 @@ use coreguard_protocol::{
     messages::{Progress, Stage},
 };
 use coreguard_request::find_refusal;
+pub(crate) use direct::RecentGuarantees;
 pub use error::{Cause, ClockOffset, SubmitError};
-pub(crate) use guarantors::SlowGuarantors;
+pub(crate) use guarantors::RecentFailures;
 pub use journal::{Journal, JournalEntry, JournalError};
 pub use report_check::{Evidence, ReportCheck, ReportMismatch};
 pub(crate) use running::RunningPackages;

@@ -242,7 +242,7 @@ impl AssuranceSet {
         }
     }
 
-    fn list(&self) -> impl Iterator<Item = (Assurance, Provenance)> {
+    pub fn list(&self) -> impl Iterator<Item = (Assurance, Provenance)> {
         ((0..).zip(&self.signatures).zip(&self.provenances)).filter_map(
             |((validator, &signature), &provenance)| {
                 Some((Assurance { validator, signature }, provenance?))

@@ -1,6 +1,6 @@
-//! What a builder is told about its package (CE 200 and 201).
+//! What a builder is told about its package (CE 200, 201 and 252).
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use coreguard_network::SendHalf;
 use coreguard_protocol::{
@@ -10,13 +10,26 @@ use coreguard_protocol::{
 use tokio::time::{sleep, timeout_at};
 
 use super::{handle::Job, job::JobState};
-use crate::{chain::Chain, request::RequestError, timing::PROGRESS_INTERVAL};
+use crate::{
+    chain::Chain,
+    request::RequestError,
+    timing::{ASSURANCE_STREAM_INTERVAL, BUILDER_VERIFICATION_TIMEOUT, PROGRESS_INTERVAL},
+};
+
+/// Who verifies the assurances and assembles the certificate.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Assembler {
+    Guarantor,
+    /// The guarantor also does, if the builder is still waiting after it was sent a quorum.
+    Builder,
+}
 
 /// Sends statuses until the package is available or this guarantor cannot make it so.
 pub async fn report_status(
     chain: &Arc<Chain>,
     job: &Job,
     sender: &mut SendHalf,
+    assembler: Assembler,
 ) -> Result<(), RequestError> {
     let _waiter = job.collector.register_waiter();
     let report = async {
@@ -33,6 +46,10 @@ pub async fn report_status(
         sender
             .send(codec::encode(&Status::Guaranteed(Box::new(guarantee.guarantee().clone()))))
             .await?;
+        if assembler == Assembler::Builder {
+            stream_assurances(job, sender).await?;
+            report_progress_during(job, sender, sleep(BUILDER_VERIFICATION_TIMEOUT)).await?;
+        }
         let outcome = report_progress_during(job, sender, certify(chain, job, guarantee)).await?;
         Ok::<_, RequestError>(outcome.map_or_else(Status::Refused, Status::Available))
     };
@@ -42,20 +59,58 @@ pub async fn report_status(
     Ok(())
 }
 
+/// Sends the assurances that this guarantor collects, until it knows a quorum or its scatter has ended.
+/// It then adds those of the co-guarantors, which the builder may not reach.
+async fn stream_assurances(job: &Job, sender: &mut SendHalf) -> Result<(), RequestError> {
+    let (mut assurances, mut sent_count) = (job.collector.subscribe(), 0);
+    loop {
+        let next_batch = async {
+            tokio::select! {
+                biased;
+                _ = assurances.wait_for(|set| set.has_quorum() || set.collected().len() > sent_count) => false,
+                _ = job.wait_for(find_scatter_result) => true,
+            }
+        };
+        let has_ended = report_progress_during(job, sender, next_batch).await?;
+        let (batch, is_last) = {
+            let set = job.collector.borrow();
+            let (sent, unsent) = set.collected().split_at(sent_count);
+            sent_count += unsent.len();
+            match has_ended || set.has_quorum() {
+                false => (unsent.to_vec(), false),
+                true => {
+                    let sent =
+                        BTreeSet::from_iter(sent.iter().map(|assurance| assurance.validator));
+                    let known = set.list().map(|(assurance, _)| assurance);
+                    (known.filter(|assurance| !sent.contains(&assurance.validator)).collect(), true)
+                }
+            }
+        };
+        sender.send(codec::encode(&Status::Assured(batch))).await?;
+        if is_last {
+            return Ok(());
+        }
+        sleep(ASSURANCE_STREAM_INTERVAL).await;
+    }
+}
+
+/// After any other failure of the job, the co-guarantors' scatter may still reach a quorum.
+fn find_scatter_result(state: &JobState) -> Option<Result<(), Refusal>> {
+    state.get_result().filter(|result| {
+        result
+            .err()
+            .is_none_or(|failure| matches!(failure.reason, Reason::NoQuorum | Reason::DiskFull))
+    })
+}
+
 /// Waits for the certificate, or until this guarantor cannot complete it.
 async fn certify(
     chain: &Arc<Chain>,
     job: &Job,
     guarantee: VerifiedGuarantee,
 ) -> Result<Certificate, Refusal> {
-    // After any other failure, the co-guarantors' scatter may still reach a quorum.
-    let is_scatter_result = |result: &Result<(), Refusal>| {
-        result
-            .err()
-            .is_none_or(|failure| matches!(failure.reason, Reason::NoQuorum | Reason::DiskFull))
-    };
     let scatter_failure = async {
-        let result = job.wait_for(|state| state.get_result().filter(is_scatter_result)).await;
+        let result = job.wait_for(find_scatter_result).await;
         drop(job.collector.subscribe().wait_for(|set| !set.has_quorum()).await);
         // If false assurances ended the scatter, a resubmission starts it again.
         let refusal = result.err().unwrap_or(Reason::NoQuorum.retry_after(Duration::ZERO));

@@ -32,6 +32,10 @@ pub const GET_SEGMENTS: u8 = 148;
 /// As [`SUBMIT_PACKAGE`], with `<- Status` from admission until `Available` or `Refused`.
 /// A guarantor that already has the bundle stops the upload and still sends statuses.
 pub const SUBMIT_AND_WATCH: u8 = 200;
+/// `-> DirectHeader`, `-> Work-Package`, `-> [Extrinsic]`, from a builder to each guarantor at once. Then
+/// `-> Validator Index` for each co-guarantor that the acceptor is to share the bundle with. The statuses
+/// are those of [`SUBMIT_AND_WATCH`] and `Assured`.
+pub const SUBMIT_DIRECT: u8 = 252;
 /// `-> Work-Package Hash`, then `<- Status` until `Available` or `Refused`.
 pub const WATCH_PACKAGE: u8 = 201;
 /// `-> Work-Package Hash ++ Received Length`, then `<- Bundle Part` for the rest of a chained share.

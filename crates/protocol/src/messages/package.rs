@@ -27,6 +27,9 @@ pub const MAX_COPIED_IMPORTS: usize = 64;
 /// The length of that request.
 pub const MAX_COPY_REQUEST_LEN: usize = 33 + MAX_COPIED_IMPORTS * 34;
 
+/// The most guarantees of one [`DirectHeader`] that a guarantor uses.
+pub const MAX_OFFERED_PARENTS: usize = 8;
+
 /// A shard inside a larger message: CE 137's three messages, each with a length prefix.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct ShardParts([Bytes; 3]);
@@ -83,6 +86,15 @@ impl EarlyShardHeader {
             && u32::from(self.export_count) <= jam_types::max_exports())
         .then(|| [code.bundle_shard_len(bundle_len), commitment.get_segment_shards_len()])
     }
+}
+
+/// The first message of CE 252, of at most [`MAX_STATUS_LEN`] bytes.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct DirectHeader {
+    /// The package's core.
+    pub core: CoreIndex,
+    /// Guarantees of segments roots that the package imports from. Each saves the acceptor a lookup.
+    pub parents: Vec<ReportGuarantee>,
 }
 
 /// The first message of CE 134. The acceptor derives all of it again and refuses a difference.
@@ -184,6 +196,8 @@ pub enum Status {
     Available(Certificate),
     /// This guarantor has stopped working on the package. This ends the stream.
     Refused(Refusal),
+    /// Further assurances of the guarantee sent before, which the guarantor has not verified (CE 252).
+    Assured(Vec<Assurance>),
 }
 
 /// How busy a guarantor is. A builder prefers the lesser of two.

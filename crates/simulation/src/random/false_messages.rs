@@ -47,7 +47,7 @@ fn falsify_reply(context: &MessageContext, message: &[u8], rng: &mut impl Rng) -
         return None;
     }
     Some(match context.kind {
-        kind::SUBMIT_AND_WATCH | kind::WATCH_PACKAGE => {
+        kind::SUBMIT_AND_WATCH | kind::SUBMIT_DIRECT | kind::WATCH_PACKAGE => {
             let reason: Reason =
                 codec::decode(&[rng.random_range(1..=Reason::Timeout as u8)]).ok()?;
             codec::encode(&Status::Refused(reason.into()))

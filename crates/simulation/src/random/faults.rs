@@ -498,7 +498,7 @@ fn is_data_reply(context: &MessageContext) -> bool {
         GET_SHARD..=GET_JUSTIFIED_SEGMENT_SHARDS
             | GET_BUNDLE
             | GET_SEGMENTS | COPY_IMPORTS | COPY_SHARDS | REPAIR_SHARDS
-            | RELAY_SHARDS | PUSH_SHARDS | PUSH_SHARD_EARLY | SUBMIT_AND_WATCH
+            | RELAY_SHARDS | PUSH_SHARDS | PUSH_SHARD_EARLY | SUBMIT_AND_WATCH | SUBMIT_DIRECT
             | PUSH_SHARD..=GET_HELD_SEGMENT_SHARDS
     );
     is_data && !context.is_initiator

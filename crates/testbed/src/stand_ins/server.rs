@@ -46,7 +46,7 @@ impl StandIns {
         Incoming { peer, kind, mut stream, .. }: Incoming,
     ) -> coreguard_network::Result<()> {
         // A builder tries stand-ins only after the real group has left its core.
-        if matches!(kind, kind::SUBMIT_AND_WATCH | kind::WATCH_PACKAGE) {
+        if matches!(kind, kind::SUBMIT_AND_WATCH | kind::SUBMIT_DIRECT | kind::WATCH_PACKAGE) {
             self.add_to_counter("submissions_refused", 1);
             stream.reset(Refusal::from(Reason::Overloaded).to_stream_code());
             return Ok(());

@@ -201,7 +201,7 @@ impl Recorder {
                 }
                 _ => {}
             },
-            (kind::SUBMIT_AND_WATCH | kind::WATCH_PACKAGE, false, _) => {
+            (kind::SUBMIT_AND_WATCH | kind::SUBMIT_DIRECT | kind::WATCH_PACKAGE, false, _) => {
                 if let Some(Status::Guaranteed(guarantee)) = decode(message) {
                     self.record_guarantee(*guarantee);
                 }

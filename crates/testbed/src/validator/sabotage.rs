@@ -52,7 +52,7 @@ impl Forger {
             }
             (
                 Sabotage::ReportsOneSignature,
-                kind::SUBMIT_AND_WATCH | kind::WATCH_PACKAGE,
+                kind::SUBMIT_AND_WATCH | kind::SUBMIT_DIRECT | kind::WATCH_PACKAGE,
                 false,
             ) => {
                 let Status::Guaranteed(mut guarantee) = codec::decode(message).ok()? else {
@@ -61,8 +61,9 @@ impl Forger {
                 guarantee.signatures.truncate(1);
                 Some(codec::encode(&Status::Guaranteed(guarantee)))
             }
-            (Sabotage::RefusesGuaranteed, kind::SUBMIT_AND_WATCH, false) => {
-                let (Status::Guaranteed(_) | Status::Available(_)) = codec::decode(message).ok()?
+            (Sabotage::RefusesGuaranteed, kind::SUBMIT_AND_WATCH | kind::SUBMIT_DIRECT, false) => {
+                let (Status::Guaranteed(_) | Status::Available(_) | Status::Assured(_)) =
+                    codec::decode(message).ok()?
                 else {
                     return None;
                 };

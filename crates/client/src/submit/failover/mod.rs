@@ -1,8 +1,9 @@
 //! Decides which guarantors a package is sent to, and when. No I/O: time is an input.
 //!
-//! One attempt is healthy at a time. An attempt that becomes late keeps running, because it may
-//! still finish first, and the next guarantor is started beside it. `journal/failover.md` has the
-//! reasons for the rules and constants.
+//! A small package goes to all members of a group at once. Otherwise, and for any retry, one attempt
+//! is healthy at a time. An attempt that becomes late keeps running, because it may still finish
+//! first, and the next guarantor is started beside it. `journal/failover.md` has the reasons for the
+//! rules and constants.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -34,8 +35,10 @@ const DECISIVE_REFUSAL_COUNT: usize = 2;
 /// What the driver must do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Action {
-    /// Send the package to this guarantor.
+    /// Send the package to this guarantor, as the lead.
     Start(Public),
+    /// Send this guarantor its own copy of the package.
+    StartDirect(Public),
     /// Report that the attempt is late.
     ReportLate(Public, Lateness),
     /// End the attempt, whose upload is too slow to be worth its bandwidth.
@@ -83,6 +86,8 @@ pub(super) struct Failover {
     first_status_deadline: Option<Instant>,
     is_first_attempt_unanswered: bool,
     is_paused: bool,
+    /// Whether the next attempts go to the whole group at once.
+    is_direct: bool,
     /// Whether some guarantor has claimed to have all extrinsics.
     is_uploaded: bool,
     is_guaranteed: bool,
@@ -134,6 +139,7 @@ impl Failover {
             first_status_deadline: None,
             is_first_attempt_unanswered: true,
             is_paused: false,
+            is_direct: false,
             is_uploaded: false,
             is_guaranteed: false,
             is_window_closed: false,
@@ -141,12 +147,12 @@ impl Failover {
     }
 
     /// Sets the guarantors that new attempts go to. Running attempts continue, because the
-    /// outgoing group may sign for one more slot.
-    pub(super) fn set_group(&mut self, now: Instant, group: Vec<Public>) {
+    /// outgoing group may sign for one more slot. If `is_direct`, the first attempts go to all of `group`.
+    pub(super) fn set_group(&mut self, now: Instant, group: Vec<Public>, is_direct: bool) {
         for attempt in self.attempts.values_mut() {
             attempt.release_deadline.get_or_insert(now + self.slot_duration);
         }
-        self.group = group;
+        (self.group, self.is_direct) = (group, is_direct);
     }
 
     /// Compares the first attempt, which started at `start_time`, with the other guarantors. Its own
@@ -231,14 +237,16 @@ impl Failover {
         }
     }
 
-    /// Leaves a slow link to the upload of `key`: cancels those that started while it was late.
+    /// Leaves a slow link to the upload of `key`: cancels those that started with it, or while it was late.
     fn reserve_link(&mut self, now: Instant, key: Public) {
         let Some(attempt) = self.attempts.get_mut(&key) else { return };
         attempt.is_late = false;
         let start_time = attempt.start_time;
         let later_keys: Vec<_> = (self.attempts.iter())
-            .filter(|(_, other)| {
-                other.start_time > start_time && other.progress.stage == Stage::Receiving
+            .filter(|&(other_key, other)| {
+                *other_key != key
+                    && other.start_time >= start_time
+                    && other.progress.stage == Stage::Receiving
             })
             .map(|(key, _)| *key)
             .collect();
@@ -261,6 +269,11 @@ impl Failover {
         if let Some(attempt) = self.attempts.get_mut(&key) {
             attempt.is_verifying = is_verifying;
         }
+    }
+
+    /// Ends a direct attempt at a guarantor of an earlier release, which can still be the lead.
+    pub(super) fn handle_unsupported(&mut self, key: Public) {
+        self.attempts.remove(&key);
     }
 
     pub(super) fn handle_failure(&mut self, now: Instant, key: Public, error: AttemptError) {
@@ -289,6 +302,14 @@ impl Failover {
     /// [`get_deadline`](Self::get_deadline).
     pub(super) fn poll_action(&mut self, now: Instant) -> Option<Action> {
         self.mark_late_attempts(now);
+        if self.is_direct && self.pending_actions.is_empty() {
+            let untried = self.get_candidates().filter(|(_, history)| history.is_none());
+            for key in Vec::from_iter(untried.map(|(key, _)| key)) {
+                self.attempts.insert(key, Attempt::new(now));
+                self.pending_actions.push_back(Action::StartDirect(key));
+                self.is_direct = false;
+            }
+        }
         self.pending_actions.pop_front().or_else(|| {
             let (key, _) = (self.get_candidates())
                 .filter(|(_, history)| {

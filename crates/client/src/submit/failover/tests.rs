@@ -34,7 +34,7 @@ impl Harness {
     }
 
     fn set_group(&mut self, indices: [u8; 3]) -> Vec<Action> {
-        self.failover.set_group(self.now, indices.map(get_key).into());
+        self.failover.set_group(self.now, indices.map(get_key).into(), false);
         self.poll_actions()
     }
 

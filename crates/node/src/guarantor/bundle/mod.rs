@@ -1,7 +1,8 @@
 //! Gets a verified bundle to all three guarantors, in about the time that it occupies one link.
 //!
-//! The extrinsics pass from the builder through the guarantors while they arrive. Meanwhile each
-//! guarantor resolves the imports itself, so none waits for another's lookups.
+//! A builder sends a small package to all three. The extrinsics of a large one pass from the builder
+//! through the guarantors while they arrive. Meanwhile each guarantor resolves the imports itself, so
+//! none waits for another's lookups.
 //!
 //! | Module | Duty |
 //! |---|---|
@@ -41,7 +42,7 @@ use std::{
 };
 
 use coreguard_network::Endpoint;
-use coreguard_protocol::{ValIndex, messages::GuaranteeKey};
+use coreguard_protocol::{ReportGuarantee, ValIndex, messages::GuaranteeKey};
 use coreguard_recovery::Recovery;
 use coreguard_refine::Refiner;
 use parking_lot::Mutex;
@@ -91,6 +92,8 @@ pub struct Assembly {
     parent_search_count: AtomicU32,
     /// The keys that it has matched to its own exports, and not to a guarantee.
     unverified_parents: Mutex<BTreeSet<GuaranteeKey>>,
+    /// The unverified guarantees that came with the latest direct upload, until a search takes them.
+    offered_parents: Mutex<Vec<ReportGuarantee>>,
     /// By sender, until a share takes them.
     chained_parts: watch::Sender<BTreeMap<ValIndex, ChainedParts>>,
     /// Counts the uploads that were shared. A failed share of an earlier one is ignored.

@@ -1,0 +1,122 @@
+//! What a client needs to send a small package to all three guarantors at once (CE 252).
+//! `journal/direct-path.md` has the measurements.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+use coreguard_network::get_transfer_time;
+use coreguard_protocol::{
+    Package, Public, ReportGuarantee, ValIndex, VerifiedGuarantee,
+    codec::Encode,
+    messages::{DirectHeader, GuaranteeKey, MAX_GUARANTEE_LEN, MAX_OFFERED_PARENTS},
+};
+use jam_types::VALS_PER_CORE;
+use parking_lot::Mutex;
+use tokio::sync::mpsc;
+
+use crate::{Client, SignedPackage};
+
+/// The most time that the three copies may occupy the uplink: 1.25 MB each at 500 Mbit/s. The two
+/// further copies then cost less than the two trips that they save between regions.
+const MAX_UPLOAD_TIME: Duration = Duration::from_millis(60);
+/// On a faster link, trips are short, and the copies cost the builder more CPU time than they save.
+const MAX_DIRECT_LEN: usize = 2 << 20;
+/// A guarantor finds an older parent in its own store.
+const RECENT_GUARANTEE_COUNT: usize = 64;
+
+/// The latest guarantees of this client's own packages, oldest first.
+#[derive(Default)]
+pub(crate) struct RecentGuarantees(Mutex<VecDeque<VerifiedGuarantee>>);
+
+impl RecentGuarantees {
+    pub(super) fn insert(&self, guarantee: &VerifiedGuarantee) {
+        let mut guarantees = self.0.lock();
+        guarantees.retain(|other| other.segments_root() != guarantee.segments_root());
+        if guarantees.len() == RECENT_GUARANTEE_COUNT {
+            guarantees.pop_front();
+        }
+        guarantees.push_back(guarantee.clone());
+    }
+
+    /// Returns the newest guarantees of the roots that `package` imports from, as far as a header has room.
+    fn list_parents(&self, package: &SignedPackage) -> Vec<ReportGuarantee> {
+        let Ok(package) = Package::decode(&package.encoded) else { return Vec::new() };
+        let (keys, mut total_len) = (package.list_dependencies(), 0);
+        (self.0.lock().iter().rev())
+            .filter(|parent| keys.contains(&GuaranteeKey::SegmentsRoot(parent.segments_root())))
+            .map(|parent| parent.guarantee().clone())
+            .take_while(|parent| {
+                total_len += parent.encoded_size();
+                total_len <= MAX_GUARANTEE_LEN
+            })
+            .take(MAX_OFFERED_PARENTS)
+            .collect()
+    }
+}
+
+/// The direct attempts at one group. If one fails, a guarantor that has admitted the package shares it
+/// with that member. So, as with a lead, all three have each package that one of them admits.
+#[derive(Default)]
+pub(super) struct DirectAttempts {
+    /// The attempts that are neither late nor ended, and the sender of each one's share requests.
+    running: BTreeMap<ValIndex, mpsc::UnboundedSender<ValIndex>>,
+    /// Those of them that have admitted the package, in the order of their answers.
+    admitted: Vec<ValIndex>,
+    failed: Vec<ValIndex>,
+    /// The guarantor that was last asked for shares, and how many of `failed` it was told.
+    sharer: Option<(ValIndex, usize)>,
+}
+
+impl DirectAttempts {
+    /// Returns the share requests for `guarantor`.
+    pub fn add_attempt(&mut self, guarantor: ValIndex) -> mpsc::UnboundedReceiver<ValIndex> {
+        let (sender, receiver) = mpsc::unbounded_channel();
+        self.running.insert(guarantor, sender);
+        receiver
+    }
+
+    pub fn handle_admission(&mut self, guarantor: ValIndex) {
+        if self.running.contains_key(&guarantor) && !self.admitted.contains(&guarantor) {
+            self.admitted.push(guarantor);
+            self.request_shares();
+        }
+    }
+
+    /// Notes that the attempt at `guarantor` is late or has ended. Returns whether it was running.
+    pub fn handle_failure(&mut self, guarantor: ValIndex) -> bool {
+        let was_running = self.running.remove(&guarantor).is_some();
+        if was_running {
+            self.admitted.retain(|&other| other != guarantor);
+            self.failed.push(guarantor);
+            self.request_shares();
+        }
+        was_running
+    }
+
+    fn request_shares(&mut self) {
+        let Some(&sharer) = self.admitted.first() else { return };
+        let previous = self.sharer.replace((sharer, self.failed.len()));
+        let told_count =
+            previous.filter(|&(other, _)| other == sharer).map_or(0, |(_, count)| count);
+        for &receiver in &self.failed[told_count..] {
+            // A guarantor that had the bundle already has stopped the upload.
+            let _ = self.running[&sharer].send(receiver);
+        }
+    }
+}
+
+impl Client {
+    /// Returns whether a package of `upload_len` bytes is sent to each member of `group`.
+    pub(super) fn is_sent_directly(&self, upload_len: usize, group: &[Public]) -> bool {
+        let send_rate_mbit = self.endpoint.get_send_rate_mbit();
+        upload_len <= MAX_DIRECT_LEN
+            && group.iter().all(|key| self.outdated_guarantors.get_time(key).is_none())
+            && get_transfer_time(VALS_PER_CORE * upload_len, send_rate_mbit) <= MAX_UPLOAD_TIME
+    }
+
+    pub(super) fn build_direct_header(&self, package: &SignedPackage) -> DirectHeader {
+        DirectHeader { core: package.core, parents: self.recent_guarantees.list_parents(package) }
+    }
+}
