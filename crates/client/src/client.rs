@@ -27,7 +27,7 @@ use crate::{
     builders::BuilderCache,
     certification::CertifiedReports,
     read_retries::ReadRetries,
-    submit::{RecentFailures, RecentGuarantees, RunningPackages},
+    submit::{GroupMonitor, RecentFailures, RecentGuarantees, RunningPackages},
 };
 
 /// The limit on one small request, including its handshake.
@@ -98,6 +98,7 @@ pub struct Client {
     pub(crate) outdated_guarantors: Arc<RecentFailures>,
     pub(crate) running_packages: Arc<RunningPackages>,
     pub(crate) recent_guarantees: Arc<RecentGuarantees>,
+    pub(crate) group_monitor: Arc<GroupMonitor>,
     pub(crate) builders: Arc<BuilderCache>,
     pub(crate) read_retries: Arc<ReadRetries>,
     pub(crate) certified_reports: Arc<CertifiedReports>,
@@ -170,6 +171,7 @@ impl Client {
             outdated_guarantors: Arc::default(),
             running_packages: Arc::default(),
             recent_guarantees: Arc::default(),
+            group_monitor: Arc::default(),
             builders: Arc::default(),
             read_retries: Arc::default(),
             certified_reports: Arc::default(),
@@ -182,6 +184,7 @@ impl Client {
 
     /// Closes all connections, which frees their memory on the validators at once.
     pub async fn close(&self) {
+        self.group_monitor.stop();
         self.endpoint.close().await;
     }
 
@@ -234,6 +237,10 @@ impl Client {
     ) -> Result<ReplyOf<M>, RequestError> {
         timeout(REQUEST_TIMEOUT, call::<M>(&self.endpoint, &peer, TrafficClass::Critical, request))
             .await?
+    }
+
+    pub(crate) fn with_group_monitor(&self, group_monitor: Arc<GroupMonitor>) -> Self {
+        Self { group_monitor, ..self.clone() }
     }
 
     /// Returns all validator indices in random order.

@@ -221,6 +221,10 @@ impl Work {
         imports.map(|import| import.index).max()
     }
 
+    pub(crate) fn extrinsics_len(&self) -> usize {
+        self.extrinsics.iter().map(Bytes::len).sum()
+    }
+
     pub(crate) fn export_count(&self) -> u16 {
         self.template.items[0].export_count
     }

@@ -10,7 +10,7 @@ use coreguard_network::get_transfer_time;
 use coreguard_protocol::{
     Package, Public, ReportGuarantee, ValIndex, VerifiedGuarantee,
     codec::Encode,
-    messages::{DirectHeader, GuaranteeKey, MAX_GUARANTEE_LEN, MAX_OFFERED_PARENTS},
+    messages::{DirectHeader, MAX_GUARANTEE_LEN, MAX_OFFERED_PARENTS},
 };
 use jam_types::VALS_PER_CORE;
 use parking_lot::Mutex;
@@ -33,19 +33,19 @@ pub(crate) struct RecentGuarantees(Mutex<VecDeque<VerifiedGuarantee>>);
 impl RecentGuarantees {
     pub(super) fn insert(&self, guarantee: &VerifiedGuarantee) {
         let mut guarantees = self.0.lock();
-        guarantees.retain(|other| other.segments_root() != guarantee.segments_root());
+        guarantees.retain(|other| other.report_hash() != guarantee.report_hash());
         if guarantees.len() == RECENT_GUARANTEE_COUNT {
             guarantees.pop_front();
         }
         guarantees.push_back(guarantee.clone());
     }
 
-    /// Returns the newest guarantees of the roots that `package` imports from, as far as a header has room.
+    /// Returns the newest guarantees of the packages that `package` imports from, as far as a header has room.
     fn list_parents(&self, package: &SignedPackage) -> Vec<ReportGuarantee> {
         let Ok(package) = Package::decode(&package.encoded) else { return Vec::new() };
         let (keys, mut total_len) = (package.list_dependencies(), 0);
         (self.0.lock().iter().rev())
-            .filter(|parent| keys.contains(&GuaranteeKey::SegmentsRoot(parent.segments_root())))
+            .filter(|parent| keys.iter().any(|key| key.is_match(parent)))
             .map(|parent| parent.guarantee().clone())
             .take_while(|parent| {
                 total_len += parent.encoded_size();
@@ -110,9 +110,13 @@ impl DirectAttempts {
 impl Client {
     /// Returns whether a package of `upload_len` bytes is sent to each member of `group`.
     pub(super) fn is_sent_directly(&self, upload_len: usize, group: &[Public]) -> bool {
+        self.is_short_upload(upload_len)
+            && group.iter().all(|key| self.outdated_guarantors.get_time(key).is_none())
+    }
+
+    pub(super) fn is_short_upload(&self, upload_len: usize) -> bool {
         let send_rate_mbit = self.endpoint.get_send_rate_mbit();
         upload_len <= MAX_DIRECT_LEN
-            && group.iter().all(|key| self.outdated_guarantors.get_time(key).is_none())
             && get_transfer_time(VALS_PER_CORE * upload_len, send_rate_mbit) <= MAX_UPLOAD_TIME
     }
 

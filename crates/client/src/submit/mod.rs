@@ -5,6 +5,7 @@
 //! `direct` decides whether all three get the package, and `assembly` verifies their assurances.
 //! `report_check` compares its receipt with a report of the builder's own.
 //!
+//! `monitor` knows which groups can sign before a package is sent.
 //! `issuer` issues the same work as further packages, when `exposure` or `fallback` allow it, and
 //! `resume` continues those in a `journal`. `watch` waits for a package that another process has sent.
 //!
@@ -22,6 +23,7 @@ mod guarantors;
 mod issuer;
 mod journal;
 mod journal_file;
+mod monitor;
 mod observer;
 mod outcome;
 mod report_check;
@@ -42,6 +44,7 @@ pub(crate) use direct::RecentGuarantees;
 pub use error::{Cause, ClockOffset, SubmitError};
 pub(crate) use guarantors::RecentFailures;
 pub use journal::{Journal, JournalEntry, JournalError};
+pub(crate) use monitor::GroupMonitor;
 pub use report_check::{Evidence, ReportCheck, ReportMismatch};
 pub(crate) use running::RunningPackages;
 

@@ -143,6 +143,7 @@ impl<'a> Submission<'a> {
         if slot >= window.end {
             return Ok(Ending::WindowClosed);
         }
+        let slot = client.get_arrival_slot().min(window.end - 1);
         let (group, start_time) =
             (client.fetch_leads(core, slot, self.observer).await?, Instant::now());
         let mut nearest_round_trip =

@@ -213,7 +213,8 @@ impl Admission {
         if is_lead {
             self.check_quorum()?;
         }
-        self.check_capacity(&checked, &claim, jobs)
+        let allocation = self
+            .check_capacity(&checked, &claim, jobs)
             .inspect_err(|&refusal| self.overload.record_refusal(claim.account.0, refusal))?;
         let was_signed = self.signer.has_signed(&checked.package);
         Ok(Job::new(
@@ -224,6 +225,7 @@ impl Admission {
             is_lead,
             was_signed,
             checked.is_repeated,
+            allocation == Allocation::Existing,
         ))
     }
 
@@ -309,13 +311,14 @@ impl Admission {
         }
     }
 
-    /// Only the lead judges the load, so that the three guarantors have the same packages.
+    /// Only a builder's package is refused for the load. A share is not, so that the three guarantors have
+    /// each package that one of them admits.
     fn check_capacity(
         &self,
         checked: &CheckedPackage,
         claim: &Claim,
         jobs: &Jobs,
-    ) -> Result<(), Refusal> {
+    ) -> Result<Allocation, Refusal> {
         let Claim { account, anchor_slot, .. } = *claim;
         let current_slot = self.chain.get_current_slot();
         let (is_share, data_len) =
@@ -370,7 +373,7 @@ impl Admission {
         }
         rates.charge(arrival);
         budget.charge(request, allocation);
-        Ok(())
+        Ok(allocation)
     }
 
     /// Returns the budget of the core and rotation of `checked`.

@@ -30,6 +30,8 @@ pub struct Job {
     pub claim: Claim,
     /// Whether an earlier group's guarantee of the package was stored at admission.
     pub is_repeated: bool,
+    /// Whether an earlier job of the package has failed in this rotation.
+    pub is_retry: bool,
     pub admission_instant: Instant,
     /// When a signature may no longer leave.
     pub release_deadline: Instant,
@@ -42,6 +44,7 @@ pub struct Job {
 }
 
 impl Job {
+    #[expect(clippy::too_many_arguments, reason = "admission is its only caller")]
     pub fn new(
         chain: &Chain,
         claim: Claim,
@@ -50,6 +53,7 @@ impl Job {
         is_lead: bool,
         was_signed: bool,
         is_repeated: bool,
+        is_retry: bool,
     ) -> Self {
         let Claim { account: (core, _), release_deadline, .. } = claim;
         let timeline = Timeline {
@@ -70,6 +74,7 @@ impl Job {
             assignment,
             claim,
             is_repeated,
+            is_retry,
             admission_instant: Instant::now(),
             release_deadline,
             deadline: release_deadline + chain.timing.scatter_timeout,

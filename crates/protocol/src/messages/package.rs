@@ -93,7 +93,7 @@ impl EarlyShardHeader {
 pub struct DirectHeader {
     /// The package's core.
     pub core: CoreIndex,
-    /// Guarantees of segments roots that the package imports from. Each saves the acceptor a lookup.
+    /// Recent guarantees of packages that it imports from, which the acceptor may not have stored yet.
     pub parents: Vec<ReportGuarantee>,
 }
 

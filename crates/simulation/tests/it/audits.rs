@@ -158,7 +158,9 @@ async fn collude(
         [Status::Guaranteed(receipt.guarantee.into()), Status::Available(receipt.certificate)];
     cluster.get_host(second).behavior.lock().rewrite =
         Some(Box::new(move |context, _| match context.kind {
-            kind::SUBMIT_AND_WATCH => statuses.get(context.message_index).map(codec::encode),
+            kind::SUBMIT_AND_WATCH | kind::SUBMIT_DIRECT => {
+                statuses.get(context.message_index).map(codec::encode)
+            }
             // It does not help the third guarantor to certify the correct report.
             _ => None,
         }));

@@ -149,7 +149,8 @@ fn lead_forwards_past_a_gap_in_the_upload() {
 fn builder_without_connections_uploads_to_the_nearest_guarantor() {
     run(async |cluster| {
         for nearest in cluster.get_guarantors(0) {
-            let (client, package) = (cluster.create_client(), prepare_small(cluster, 0));
+            let (client, work) = (cluster.create_client(), build_work(cluster, LEAD_UPLOAD_LEN));
+            let package = cluster.prepare(0, work);
             let builder = *cluster.list_clients().end();
             for host in cluster.get_guarantors(0).into_iter().filter(|&host| host != nearest) {
                 cluster.network.set_path_delay(builder, host, Duration::from_millis(100));

@@ -2,6 +2,8 @@
 
 #![allow(clippy::unwrap_used, reason = "a panic fails the test")]
 
+mod cadence;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Range,
@@ -191,8 +193,10 @@ fn check_latencies(latencies: &[Duration], max_latency: Duration) {
 
 /// Waits until `lead_time` before the next rotation.
 async fn wait_before_rotation(cluster: &Cluster, lead_time: Duration) {
-    cluster.wait_for_slot(cluster.parameters().get_rotation(cluster.get_slot()).end - 1).await;
-    sleep(cluster.parameters().slot_duration() - lead_time).await;
+    let (parameters, slot) = (cluster.parameters(), cluster.get_slot());
+    let slot_count = lead_time.div_duration_f64(parameters.slot_duration()).ceil() as u32;
+    cluster.wait_for_slot(parameters.get_rotation(slot).end - slot_count).await;
+    sleep(parameters.slot_duration() * slot_count - lead_time).await;
 }
 
 #[test]

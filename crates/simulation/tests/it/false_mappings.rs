@@ -46,7 +46,9 @@ async fn certify_false_import(
         [Status::Guaranteed(receipt.guarantee.into()), Status::Available(receipt.certificate)];
     cluster.get_host(cluster.get_pair(0)[1]).behavior.lock().rewrite =
         Some(Box::new(move |context, message| match context.kind {
-            kind::SUBMIT_AND_WATCH => statuses.get(context.message_index).map(codec::encode),
+            kind::SUBMIT_AND_WATCH | kind::SUBMIT_DIRECT => {
+                statuses.get(context.message_index).map(codec::encode)
+            }
             _ => Some(message),
         }));
 }

@@ -318,7 +318,7 @@ fn work_is_not_anchored_again_if_its_signers_lose_their_disks_during_the_submiss
         cluster.kill([third]);
         for host in [first, second] {
             cluster.get_host(host).behavior.lock().rewrite = Some(Box::new(|context, message| {
-                (context.kind != kind::SUBMIT_AND_WATCH).then_some(message)
+                (!is_submission_kind(context.kind)).then_some(message)
             }));
         }
         let (client, builder) = (cluster.create_client(), PackageBuilder::compute(1));
@@ -359,8 +359,7 @@ fn false_refusals_of_its_guarantors_reject_no_valid_package() {
                 let refusal = codec::encode(&Status::Refused(reason.into()));
                 cluster.get_host(host).behavior.lock().rewrite =
                     Some(Box::new(move |context, message| {
-                        let is_status =
-                            context.kind == kind::SUBMIT_AND_WATCH && !context.is_initiator;
+                        let is_status = is_submission_kind(context.kind) && !context.is_initiator;
                         Some(if is_status { refusal.clone() } else { message })
                     }));
             }

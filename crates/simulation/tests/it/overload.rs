@@ -518,6 +518,7 @@ fn refine_that_advances_across_a_rotation_is_submitted_once() {
         cluster.wait_slots(ROTATION_SLOTS - 1).await;
         sleep(SLOT * 3 / 4).await;
         assert_all_within(vec![builder.offer(cluster, SLOT * 9 / 10)], SLOT).await;
-        assert_eq!(builder.attempt_count.load(Relaxed), 1);
+        // One copy for each member of the first group.
+        assert_eq!(builder.attempt_count.load(Relaxed), 3);
     });
 }

@@ -20,6 +20,9 @@ use tokio::time::Instant;
 /// An unknown root takes the longest: peers are asked for a second.
 const MAX_REFUSAL_DELAY: Duration = Duration::from_millis(1_500);
 
+/// An extrinsic of this length is too long for the direct path, so it goes to a lead.
+pub const LEAD_UPLOAD_LEN: usize = 1_500_000;
+
 /// Runs `scenario` on nine validators.
 pub fn run(scenario: impl AsyncFnOnce(&mut Cluster)) {
     run_with(ClusterConfig::new(1, 9), scenario);
@@ -233,4 +236,9 @@ pub async fn count_idle_tasks(cluster: &Cluster) -> usize {
     let earlier_count = count_tasks();
     tokio::time::sleep(std::time::Duration::from_millis(20)).await;
     count_tasks().min(earlier_count)
+}
+
+/// Returns whether a stock client submits packages on streams of `stream_kind`.
+pub fn is_submission_kind(stream_kind: u8) -> bool {
+    [kind::SUBMIT_AND_WATCH, kind::SUBMIT_DIRECT].contains(&stream_kind)
 }

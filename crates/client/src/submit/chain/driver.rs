@@ -84,7 +84,6 @@ impl Driver {
 
     /// Runs until the chain fails.
     pub async fn run(mut self, mut blocks: mpsc::UnboundedReceiver<Block>) {
-        let mut preparation = pin!(self.cores.clone().prepare_groups().fuse());
         let mut rotation = pin!(self.cores.clone().wait_for_rotation());
         let error = loop {
             if let Err(error) = self.perform_actions() {
@@ -100,7 +99,10 @@ impl Driver {
                     self.handle_rotation(started);
                     rotation.set(self.cores.clone().wait_for_rotation());
                 }
-                () = &mut preparation => {}
+                core = self.cores.wait_for_replacement(self.pipeline.core()) => {
+                    self.replacements.clear();
+                    self.leave_core(self.pipeline.core(), core, None);
+                }
                 Some(block) = blocks.recv() => self.add_block(block),
             }
         };
@@ -237,14 +239,24 @@ impl Driver {
 
     fn handle_replacement(&mut self, stall: Stall, core: Option<CoreIndex>) {
         if let Some(core) = core {
-            tracing::info!(from = stall.core, to = core, "a chain moves to another core");
-            self.pipeline.set_core(core);
-            self.pipeline.handle_stall(stall.core, Some(stall.hash));
+            self.leave_core(stall.core, core, Some(stall.hash));
         }
+    }
+
+    fn leave_core(
+        &mut self,
+        from: CoreIndex,
+        to: CoreIndex,
+        stalled_hash: Option<WorkPackageHash>,
+    ) {
+        tracing::info!(from, to, "a chain moves to another core");
+        self.pipeline.set_core(to);
+        self.pipeline.handle_stall(from, stalled_hash);
     }
 
     fn handle_rotation(&mut self, Rotation { core, blocked_cores }: Rotation) {
         self.refused_cores.clear();
+        self.pipeline.handle_rotation();
         let Some(core) = core else { return };
         self.replacements.clear();
         self.pipeline.set_core(core);

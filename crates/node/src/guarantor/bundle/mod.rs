@@ -15,6 +15,7 @@
 //! | `source` | Lets uploads and shares of one package race |
 //! | `buffer` | Holds the bytes of one source, which are forwarded while they arrive |
 //! | `parents` | Finds the packages that the imports name, also while those are in flight |
+//! | `offers` | Uses the parents' guarantees that the builder sends |
 //! | `resolution` | Matches the imports to those packages |
 //! | `imports` | Holds the imported segments of a job |
 //! | `stripes` | Fetches them, together with the co-guarantors |
@@ -23,6 +24,7 @@ mod buffer;
 mod chaining;
 mod forwarding;
 mod imports;
+mod offers;
 mod parents;
 mod resolution;
 mod shares;

@@ -6,16 +6,12 @@
 
 use std::{
     collections::BTreeMap,
-    mem::take,
     sync::{Arc, atomic::Ordering::Relaxed},
 };
 
 use coreguard_coding::Exports;
 use coreguard_network::TrafficClass;
-use coreguard_protocol::{
-    Mappings, Reason, VerifiedGuarantee,
-    messages::{GuaranteeKey, MAX_OFFERED_PARENTS},
-};
+use coreguard_protocol::{Mappings, Reason, VerifiedGuarantee, messages::GuaranteeKey};
 use coreguard_runtime::Backoff;
 use tokio::time::{Instant, timeout};
 
@@ -36,8 +32,12 @@ pub enum Parent {
 type Parents = BTreeMap<GuaranteeKey, Parent>;
 
 impl BundleTransfer {
-    /// Returns the parent of each dependency of `job`.
-    pub(super) async fn find_parents(&self, job: &Job) -> Result<Parents, Reason> {
+    /// Returns the parent of each dependency of `job`. Each of `offered` is that of one of its roots.
+    pub(super) async fn find_parents(
+        &self,
+        job: &Job,
+        offered: Vec<VerifiedGuarantee>,
+    ) -> Result<Parents, Reason> {
         let search_count = &job.assembly.parent_search_count;
         search_count.fetch_add(1, Relaxed);
         let _guard = scopeguard::guard((), |()| _ = search_count.fetch_sub(1, Relaxed));
@@ -47,37 +47,18 @@ impl BundleTransfer {
             (self.import_path == ImportPath::Any).then_some(Parent::Refined(exports))
         };
         let mut keys = job.package.list_dependencies();
-        let mut parents = self.take_offered_parents(job, &keys);
+        let to_parent = |guarantee: VerifiedGuarantee| {
+            (
+                GuaranteeKey::SegmentsRoot(guarantee.segments_root()),
+                Parent::Guaranteed(vec![guarantee]),
+            )
+        };
+        let mut parents = Parents::from_iter(offered.into_iter().map(to_parent));
         keys.retain(|key| !parents.contains_key(key));
         parents.append(&mut self.search_parents(job, keys, get_exports).await?);
         let refined = parents.iter().filter(|(_, parent)| matches!(parent, Parent::Refined(_)));
         job.assembly.unverified_parents.lock().extend(refined.map(|(key, _)| key));
         Ok(parents)
-    }
-
-    /// Returns the parents among `keys` whose guarantees the builder has sent.
-    ///
-    /// Anyone can send one, so it must cause no refusal that is final. It counts only for a segments
-    /// root, which verifies its own data, and only while its guarantors could still push it here.
-    fn take_offered_parents(&self, job: &Job, keys: &[GuaranteeKey]) -> Parents {
-        let (parameters, mut parents) = (self.chain.parameters(), Parents::new());
-        let offered = take(&mut *job.assembly.offered_parents.lock());
-        for guarantee in offered.into_iter().take(MAX_OFFERED_PARENTS) {
-            let spec = &guarantee.report.package_spec;
-            let key = GuaranteeKey::SegmentsRoot(spec.exports_root);
-            let mut imports = job.package.contents().import_specs();
-            if keys.contains(&key)
-                && self.custody.cache.get_exports(&spec.exports_root).is_none()
-                && imports
-                    .all(|import| key != import.root.into() || import.index < spec.exports_count)
-                && let Ok(guarantee) = VerifiedGuarantee::verify(&*self.chain, guarantee)
-                && self.is_retained(&guarantee)
-                && self.chain.get_current_slot() < guarantee.get_distribution_end(parameters)
-            {
-                parents.insert(key, Parent::Guaranteed(vec![guarantee]));
-            }
-        }
-        parents
     }
 
     /// Waits until each parent that `job` took from an own refine has a guarantee that agrees with
@@ -153,7 +134,7 @@ impl BundleTransfer {
         keys.iter().zip(found).map(to_parent).collect()
     }
 
-    fn is_retained(&self, guarantee: &VerifiedGuarantee) -> bool {
+    pub(super) fn is_retained(&self, guarantee: &VerifiedGuarantee) -> bool {
         guarantee.anchor_slot() >= self.chain.get_retained_start()
     }
 }

@@ -59,6 +59,10 @@ impl Target {
                     package.signed.encoded.to_vec(),
                 ];
             }
+            kind::SUBMIT_DIRECT => {
+                let parents = vec![guarantee.guarantee().clone()];
+                return vec![(core, parents).encode(), package.signed.encoded.to_vec()];
+            }
             kind::WATCH_PACKAGE => package.hash().encode(),
             kind::GET_REPORT | kind::GET_ASSURANCE => guarantee.report_hash().encode(),
             kind::GET_BUNDLE_SHARD => shard.encode(),
