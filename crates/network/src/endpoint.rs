@@ -12,7 +12,8 @@ use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    EndpointConfig, Error, PeerDetails, PeerId, Result, Stream, TrafficClass,
+    CallSet, EndpointConfig, Error, IncomingCall, PeerDetails, PeerId, Result, Stream,
+    TrafficClass,
     batch::MAX_STREAM_LEN,
     engine::{Engine, EngineHandle, StreamKey, run_driver},
     interceptor::{Interception, Interceptor},
@@ -208,6 +209,24 @@ impl Endpoint {
         let (peer, kind) = (accepted.peer, accepted.kind);
         let stream = self.wrap_stream(accepted.key, peer, kind, false);
         Some(Incoming { peer, is_validator: accepted.is_validator, kind, stream })
+    }
+
+    /// Returns an empty set of calls of the stream kind `kind`.
+    pub fn create_call_set(&self, kind: u8) -> CallSet {
+        CallSet::new(self.engine.clone(), self.interceptor.clone(), kind)
+    }
+
+    /// Waits for at least one call and returns all, or `None` once the endpoint is closed. Only
+    /// validators can call, and each can have 16 calls unanswered.
+    pub async fn accept_calls(&self) -> Option<Vec<IncomingCall>> {
+        let calls = poll_fn(|context| self.engine.lock().poll_accept_calls(context)).await?;
+        let wrap = |call| IncomingCall::new(self.engine.clone(), self.interceptor.clone(), call);
+        Some(calls.into_iter().map(wrap).collect())
+    }
+
+    /// Returns whether the validator `peer` is connected, and runs a later release than 0.3.0.
+    pub fn is_current_release(&self, peer: &PeerId) -> bool {
+        self.engine.lock().has_calls(peer)
     }
 
     /// Returns the state of the connection that [`Endpoint::open`] would use for `peer`.

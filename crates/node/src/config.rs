@@ -60,7 +60,11 @@ pub enum ConfigError {
 impl Config {
     /// Returns the default of `worker_threads` on the CPUs that this process may use.
     pub fn get_default_worker_threads() -> NonZeroUsize {
-        available_parallelism().unwrap_or(NonZeroUsize::MIN).min(MAX_DEFAULT_WORKER_THREADS)
+        match available_parallelism() {
+            // Refine needs one of two CPUs, and a single thread limits its wake-ups.
+            Ok(count) if count.get() > 2 => count.min(MAX_DEFAULT_WORKER_THREADS),
+            _ => NonZeroUsize::MIN,
+        }
     }
 
     /// Reads the file at `path`. Relative paths in it are relative to its directory.

@@ -74,6 +74,7 @@ pub struct Server {
 impl Server {
     /// Serves streams until the endpoint closes. The endpoint bounds their number.
     pub async fn serve(self: Arc<Self>, endpoint: Endpoint, supervisor: Supervisor) {
+        supervisor.spawn("pushed shards", self.assurer.clone().serve_calls(endpoint.clone()));
         while let Some(incoming) = endpoint.accept().await {
             let (server, mut request) = (self.clone(), Request::new(incoming));
             supervisor.spawn("stream handler", async move {

@@ -39,6 +39,8 @@ pub const TAKEOVER_BATCH_DURATION: Duration = Duration::from_millis(20);
 /// How often a scatter reads which validators are unreachable, before its quorum and after it.
 pub const REACHABILITY_INTERVAL: Duration = Duration::from_millis(100);
 pub const LINGER_REACHABILITY_INTERVAL: Duration = Duration::from_millis(500);
+/// A poll of a scatter's plan visits every validator, and only decides on retries and takeovers.
+pub const MIN_PLAN_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// Replaces a longer `push_retry_delay` for a small shard that the quorum may need.
 pub const URGENT_RETRY_DELAY: Duration = Duration::from_millis(30);
 /// The time between two checks for an idle uplink. The pacer's burst covers it.
@@ -135,6 +137,10 @@ pub const BACKLOG_DELAY: Duration = Duration::from_millis(4);
 pub const RETRY_COST_DELAY: Duration = Duration::from_millis(4);
 /// A timer that is later than this shows that several threads are waiting for each CPU.
 pub const MAX_TIMER_LAG: Duration = Duration::from_millis(5);
+/// Half of the validators assure a package within this time, unless some queue is long.
+pub const PROMPT_SCATTER_TIME: Duration = Duration::from_millis(700);
+/// A package that takes longer than this to its quorum may be waiting in a queue.
+pub const PROMPT_PACKAGE_TIME: Duration = Duration::from_millis(1_500);
 
 // Shutdown
 

@@ -6,6 +6,7 @@
 
 mod batch_streams;
 mod buffers;
+mod calls;
 mod connection;
 mod deadlines;
 mod dialer;
@@ -37,6 +38,7 @@ use slotmap::SlotMap;
 
 pub use self::sending::SHORT_QUEUE_BYTES;
 use self::{
+    calls::CallState,
     connection::{CloseReason, Connection},
     deadlines::Deadlines,
     dialer::Dialer,
@@ -44,9 +46,14 @@ use self::{
     liveness::Prober,
     peak_rate::PeakRate,
     peers::Peer,
+    sending::Sender,
     streams::{Accepted, StreamState},
 };
-pub(crate) use self::{driver::run_driver, receiving::Chunks};
+pub(crate) use self::{
+    calls::{AcceptedCall, Responder},
+    driver::run_driver,
+    receiving::Chunks,
+};
 use crate::{
     EndpointStats, congestion::Uplink, quic::QuicSettings, resets::ResetLimiter,
     scheduler::Scheduler, socket,
@@ -55,6 +62,7 @@ use crate::{
 slotmap::new_key_type! {
     pub(crate) struct ConnectionKey;
     pub(crate) struct StreamKey;
+    pub(crate) struct CallSetKey;
 }
 
 pub(crate) struct Engine {
@@ -93,7 +101,8 @@ pub(crate) struct Engine {
     written_streams: Vec<StreamKey>,
     /// Bounded by the stream limits, against which a stream counts until its caller drops it.
     accepted_streams: VecDeque<Accepted>,
-    scheduler: Scheduler<StreamKey>,
+    calls: CallState,
+    scheduler: Scheduler<Sender>,
     /// Limits the small writes of low priority that bypass `scheduler`.
     bypass_limiter: RateLimiter,
     uplink: Uplink,
@@ -131,6 +140,7 @@ impl Engine {
             streams: SlotMap::default(),
             written_streams: Vec::new(),
             accepted_streams: VecDeque::new(),
+            calls: CallState::default(),
             scheduler: Scheduler::new(),
             bypass_limiter: RateLimiter::new(sending::MAX_BYPASS_BACKLOG),
             uplink: Uplink::new(settings.get_config().get_link_rate(), now),
@@ -155,6 +165,7 @@ impl Engine {
         }
         self.peers.values_mut().for_each(|peer| peer.waiters.wake_all());
         self.accept_wakers.wake_all();
+        self.calls.accept_wakers.wake_all();
         self.wake_driver();
     }
 

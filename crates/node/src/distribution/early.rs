@@ -69,6 +69,10 @@ impl EarlyPushes {
         targets.sort_by_key(|target| target.duty);
     }
 
+    pub fn contains(&self, assurer: &PeerDetails) -> bool {
+        self.pushes.contains_key(&assurer.id.0)
+    }
+
     /// Removes a push in order to complete it.
     pub fn remove(&mut self, assurer: &PeerDetails) -> Option<EarlyPush> {
         let mut push = self.pushes.remove(&assurer.id.0)?;

@@ -7,6 +7,7 @@
 //! | `early` | Sends shards before their guarantee exists |
 //! | `plan` | Decides which shard to push when, with all retries and takeovers |
 //! | `scatter` | Runs the plan |
+//! | `deliveries` | Tracks the pushes in flight, as calls or on streams |
 //! | `reachability` | Tracks the validators that cannot be sent to |
 //! | `push` | Delivers shards, directly or through a relay |
 //! | `silent_relays` | Remembers the relays that did not answer |
@@ -15,6 +16,7 @@
 //! | `receive` | The assurer's side |
 
 mod collector;
+mod deliveries;
 mod early;
 mod plan;
 mod push;

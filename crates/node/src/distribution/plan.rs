@@ -71,6 +71,7 @@ pub struct Push {
     pub target_index: usize,
     /// One validator, or members of one row in ascending order.
     pub validators: Vec<ValIndex>,
+    pub is_retry: bool,
     /// How many of the row's reachable relays to skip, or `None` for a direct push.
     pub relay_rank: Option<usize>,
 }
@@ -215,7 +216,12 @@ impl ScatterPlan {
                 state.target.validators.clone().filter(|&index| !view.is_assured(index)).collect();
             let relay_rank =
                 self.is_relayed.then_some(attempt_count as usize + usize::from(is_duplicate));
-            actions.pushes.push(Push { target_index, validators, relay_rank });
+            actions.pushes.push(Push {
+                target_index,
+                validators,
+                is_retry: attempt_count > 0,
+                relay_rank,
+            });
         }
         actions
     }

@@ -1,16 +1,16 @@
 //! Runs one package's pushes, as its `ScatterPlan` directs.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{pin::pin, sync::Arc};
 
 use coreguard_coding::EncodedPackage;
 use coreguard_network::{TrafficClass, get_transfer_time};
 use coreguard_protocol::{Group, Reason, ValIndex, VerifiedGuarantee};
-use futures::{FutureExt, StreamExt, future::abortable, stream::FuturesUnordered};
 use tokio::time::{Instant, sleep_until};
 
 use super::{
     Distributor, GroupView, Presence, ScatterTask,
     collector::AssuranceSet,
+    deliveries::Deliveries,
     plan::{ScatterPlan, ScatterView},
     push::Pusher,
     reachability::Reachability,
@@ -19,7 +19,7 @@ use super::{
 };
 use crate::{
     limits::{LoadMonitor, Urgency},
-    timing::{LINGER_REACHABILITY_INTERVAL, REACHABILITY_INTERVAL},
+    timing::{LINGER_REACHABILITY_INTERVAL, MIN_PLAN_POLL_INTERVAL, REACHABILITY_INTERVAL},
 };
 
 struct View<'a> {
@@ -99,9 +99,10 @@ impl Distributor {
         };
         let (mut reachability, mut next_read) = (Reachability::default(), start);
         let pusher = Pusher::new(self, collector, guarantee.clone(), shards, task.early_pushes);
-        let (mut pushes, mut abort_handles) = (FuturesUnordered::new(), BTreeMap::new());
+        let mut deliveries = Deliveries::new(&self.endpoint, &pusher);
         let mut assurances = collector.subscribe();
         let mut relay_wait = is_relayed.then(|| self.load.relays.start_wait());
+        let mut is_timed = false;
         loop {
             let now = Instant::now();
             if now >= next_read {
@@ -129,6 +130,9 @@ impl Distributor {
             {
                 wait.finish();
             }
+            if is_half_assured && !std::mem::replace(&mut is_timed, true) {
+                self.load.record_scatter((!is_relayed).then(|| now - start));
+            }
             let (class, deadline) = match plan.quorum_instant() {
                 Some(instant) => (TrafficClass::Reads, instant + timing.scatter_linger),
                 None => (TrafficClass::Shards, task.deadline.min(start + timing.scatter_timeout)),
@@ -146,26 +150,32 @@ impl Distributor {
             if collector.borrow().is_settled() {
                 pusher.release_assured_shards();
             }
-            for push in actions.pushes {
-                let target_index = push.target_index;
-                let (delivery, abort_handle) = abortable(pusher.deliver(push, class));
-                abort_handles.insert(target_index, abort_handle);
-                pushes.push(delivery.map(move |_| target_index));
-            }
-            actions.obsolete_targets.iter().for_each(|index| abort_handles[index].abort());
+            actions.pushes.into_iter().for_each(|push| deliveries.start(push, class));
+            actions.obsolete_targets.into_iter().for_each(|index| deliveries.abort(index));
 
-            // One poll of the plan serves all the pushes that have ended.
-            let mut completions = pushes.by_ref().ready_chunks(parameters.validator_count.into());
-            tokio::select! {
-                biased;
-                Some(completions) = completions.next() => {
-                    for target_index in completions {
-                        plan.handle_completion(Instant::now(), target_index);
+            // Assurances reach the collector at once, but one poll serves all that arrive meanwhile.
+            let earliest_poll = now + MIN_PLAN_POLL_INTERVAL;
+            let mut next_poll = actions.timeout.unwrap_or(deadline).min(deadline).min(next_read);
+            let mut timer = pin!(sleep_until(next_poll));
+            loop {
+                tokio::select! {
+                    biased;
+                    target_indices = deliveries.wait_for_completions() => {
+                        for target_index in target_indices {
+                            plan.handle_completion(Instant::now(), target_index);
+                        }
                     }
+                    Ok(()) = assurances.changed(), if next_poll > earliest_poll => {}
+                    Ok(()) = group_view.changed() => break,
+                    () = &mut timer => break,
                 }
-                Ok(()) = assurances.changed() => {}
-                Ok(()) = group_view.changed() => {}
-                () = sleep_until(actions.timeout.unwrap_or(deadline).min(deadline).min(next_read)) => {}
+                if Instant::now() >= earliest_poll {
+                    break;
+                }
+                if next_poll > earliest_poll {
+                    next_poll = earliest_poll;
+                    timer.as_mut().reset(next_poll);
+                }
             }
         }
         match parameters.quorum().saturating_sub(collector.borrow().len()) {

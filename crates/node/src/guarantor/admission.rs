@@ -32,10 +32,15 @@ use crate::{
     custody::Catalog,
     limits::LoadMonitor,
     signer::Signer,
+    timing::PROMPT_PACKAGE_TIME,
 };
 
 /// A moderately loaded lead admits an old package only if no other has arrived for this long.
 const BACKLOG_IDLE_SLOTS: Slot = 2;
+/// The packages in progress that prompt assurers allow. A chain needs them to catch up.
+const MAX_PROMPT_PACKAGE_COUNT: usize = 8;
+/// Several such uploads delay a newer package by less than a long round trip.
+const MAX_BRIEF_UPLOAD_LEN: usize = 2 << 20;
 
 /// Who sent a package.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -363,7 +368,10 @@ impl Admission {
                 })
                 .collect();
             // The queue orders no transfers, so a backlog would take the link from the newest package.
-            if !arrival.is_recent() && !receiving_jobs.is_empty() {
+            let is_brief = data_len <= MAX_BRIEF_UPLOAD_LEN
+                && receiving_jobs.len() < MAX_PROMPT_PACKAGE_COUNT / 2
+                && self.load.are_assurers_prompt();
+            if !arrival.is_recent() && !receiving_jobs.is_empty() && !is_brief {
                 return Err(Reason::Overloaded.retry_after(self.chain.timing.overload_retry_delay));
             }
             let preceding =
@@ -397,18 +405,25 @@ impl Admission {
     }
 
     /// The queueing delay limits the packages in progress, and old ones the most. Serving a backlog
-    /// first would make every new package late too.
+    /// first would make every new package late too. While packages finish promptly, a few are
+    /// admitted whatever the timers say.
     fn check_load<'a>(
         &self,
         arrival: Arrival,
-        mut jobs: impl Iterator<Item = &'a Arc<Job>>,
+        mut jobs: impl Iterator<Item = &'a Arc<Job>> + Clone,
     ) -> Result<(), Refusal> {
         let timing = &self.chain.timing;
         let is_idle = |job: &Arc<Job>| {
             !job.is_in_progress() && job.get_age() >= timing.slot * BACKLOG_IDLE_SLOTS
         };
+        let ages: Vec<_> =
+            jobs.clone().filter(|job| job.is_in_progress()).map(|job| job.get_age()).collect();
+        let is_prompt = self.load.are_assurers_prompt()
+            && ages.len() < MAX_PROMPT_PACKAGE_COUNT
+            && ages.iter().all(|&age| age < PROMPT_PACKAGE_TIME);
         let is_admitted = match arrival.is_recent() {
-            true => self.load.has_capacity(jobs.filter(|job| job.is_in_progress()).count()),
+            _ if is_prompt => true,
+            true => self.load.has_capacity(ages.len()),
             false => {
                 self.load.has_spare_capacity() || self.load.has_capacity(2) && jobs.all(is_idle)
             }

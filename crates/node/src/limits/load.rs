@@ -14,7 +14,8 @@ use tokio::time::{Instant, sleep, sleep_until};
 use super::{Urgency, relay_delay::RelayDelay, retry::RetryBudget};
 use crate::timing::{
     BACKLOG_DELAY, COMMIT_TIME_PER_DELAY, HEALTHY_COMMIT_TIME, HEALTHY_LAG, LAG_SAMPLE_INTERVAL,
-    MAX_SAMPLED_LAG, OVERLOAD_DELAY, RETRY_COST_DELAY, STALLED_COMMIT_AGE, Timing,
+    MAX_SAMPLED_LAG, OVERLOAD_DELAY, PROMPT_SCATTER_TIME, RETRY_COST_DELAY, STALLED_COMMIT_AGE,
+    Timing,
 };
 
 /// The moving average forgets a sample after about this many.
@@ -29,6 +30,9 @@ pub struct LoadMonitor {
     /// The end of the last commit, and its duration.
     last_commit: Mutex<Option<(Instant, Duration)>>,
     pub relays: RelayDelay,
+    /// From when on the last scatter is no sign of a queue. `None` if it used relays.
+    prompt_from: Mutex<Option<Instant>>,
+    slot: Duration,
     background_queue: tokio::sync::Mutex<()>,
 }
 
@@ -41,6 +45,8 @@ impl LoadMonitor {
             commit_start,
             last_commit,
             relays: RelayDelay::new(Timing::new(parameters)),
+            prompt_from: Mutex::new(None),
+            slot: parameters.slot_duration(),
             background_queue,
         }
     }
@@ -49,13 +55,30 @@ impl LoadMonitor {
         loop {
             let deadline = Instant::now() + LAG_SAMPLE_INTERVAL;
             sleep_until(deadline).await;
-            let is_stalled =
-                self.commit_start.lock().is_some_and(|start| start.elapsed() > STALLED_COMMIT_AGE);
+            let is_stalled = self.is_commit_stalled();
             let lag =
                 if is_stalled { MAX_SAMPLED_LAG } else { deadline.elapsed().min(MAX_SAMPLED_LAG) };
             let mut mean_lag = self.mean_lag.lock();
             *mean_lag = (*mean_lag * (SMOOTHING - 1) + lag) / SMOOTHING;
         }
+    }
+
+    fn is_commit_stalled(&self) -> bool {
+        self.commit_start.lock().is_some_and(|start| start.elapsed() > STALLED_COMMIT_AGE)
+    }
+
+    /// Records how long half of the validators took to assure a package, or `None` if through relays.
+    pub fn record_scatter(&self, direct_time: Option<Duration>) {
+        let get_penalty = |time| self.slot * (time > PROMPT_SCATTER_TIME).into();
+        *self.prompt_from.lock() = direct_time.map(|time| Instant::now() + get_penalty(time));
+    }
+
+    /// Returns whether the assurers' answers show that late timers are no queue. A hypervisor delays
+    /// the wake-ups of a machine that is half idle. See `journal/timer-lag.md`.
+    pub fn are_assurers_prompt(&self) -> bool {
+        self.prompt_from.lock().is_some_and(|instant| instant <= Instant::now())
+            && self.relays.get_delay().is_zero()
+            && !self.is_commit_stalled()
     }
 
     /// Runs one of the assurer's commits, which never overlap.

@@ -128,6 +128,7 @@ impl StandIns {
         });
         for &index in this.members.keys() {
             this.spawn(this.clone().serve_streams(index));
+            this.spawn(this.clone().serve_calls(index));
         }
         this.spawn_packages()?;
         this.spawn_submissions(tickets)?;

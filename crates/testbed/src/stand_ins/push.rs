@@ -1,7 +1,9 @@
 //! One push of a stand-in's shard to a real validator.
 
+use std::time::Duration;
+
 use coreguard_coding::Shard;
-use coreguard_network::{Stream, TrafficClass};
+use coreguard_network::{CallOutcome, Error, Stream, TrafficClass};
 use coreguard_protocol::{
     ChainView, ValIndex, VerifiedGuarantee, codec,
     messages::{
@@ -9,13 +11,15 @@ use coreguard_protocol::{
     },
 };
 use coreguard_request::CallError;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use super::{StandIn, StandIns, plan::SamplePackage, timing::Arrival};
 use crate::timebase::{Timestamp, get_time_until, get_timestamp};
 
 /// A push that starts this much after its time shows that the stand-ins lack CPU time.
 const MAX_PUSH_LATENESS_US: u64 = 50_000;
+/// When a push that was sent as a call is repeated on a stream.
+const CALL_RETRY_DELAY: Duration = Duration::from_millis(500);
 
 impl StandIns {
     /// Performs CE 204 or 241 with the timing of `arrival`, for a package that began at `start_time`.
@@ -76,6 +80,20 @@ impl StandIns {
             ),
         };
         let push = async {
+            let mut calls = sender.endpoint.create_call_set(stream_kind);
+            let peer = &self.real_validators[&assurer].id;
+            if early_stream.is_none() && calls.send(0, peer, TrafficClass::Shards, &messages) {
+                // A guarantor has its quorum before most retries are due, and then waits longer.
+                let retry_instant = Instant::now() + CALL_RETRY_DELAY;
+                while let Ok(mut outcomes) = timeout_at(retry_instant, calls.receive()).await {
+                    match outcomes.pop() {
+                        Some((_, CallOutcome::Reply(_))) => return Ok(()),
+                        Some((_, CallOutcome::Refused(code))) => return Err(Error::Reset(code)),
+                        _ => {}
+                    }
+                }
+                self.add_to_counter("pushes_repeated", 1);
+            }
             let mut stream = match early_stream {
                 Some(stream) => stream,
                 None => open(stream_kind).await?,

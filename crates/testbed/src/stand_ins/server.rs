@@ -40,6 +40,27 @@ impl StandIns {
         }
     }
 
+    /// Serves the pushes that real validators send as calls.
+    pub(super) async fn serve_calls(self: Arc<Self>, index: ValIndex) {
+        while let Some(calls) = self.members[&index].endpoint.accept_calls().await {
+            for call in calls.into_iter().filter(|_| !self.is_mute(index)) {
+                let this = self.clone();
+                self.spawn(async move {
+                    let request: [Bytes; 4] = call.split_messages().unwrap_or_default();
+                    match this.answer_push(&this.members[&index], call.peer, &request, &[]).await {
+                        Ok(reply) => call.reply(reply),
+                        Err(error) => this
+                            .report_failure(format!("a stand-in cannot answer a call: {error:#}")),
+                    }
+                });
+            }
+        }
+    }
+
+    fn is_mute(&self, index: ValIndex) -> bool {
+        self.list_faults(index, 0.0).any(|fault| fault == FaultKind::Mute)
+    }
+
     async fn serve_stream(
         self: &Arc<Self>,
         member: &StandIn,
@@ -57,16 +78,15 @@ impl StandIns {
             request.push(message);
             arrival_times.push(get_timestamp());
         }
-        if is_data_request(kind)
-            && self.list_faults(member.index, 0.0).any(|fault| fault == FaultKind::Mute)
-        {
+        if is_data_request(kind) && self.is_mute(member.index) {
             sleep(MUTE_TIMEOUT).await;
             return Ok(());
         }
         let reply = match kind {
-            kind::PUSH_SHARD | kind::PUSH_SHARD_EARLY => {
-                self.answer_push(member, peer, &request, &arrival_times).await
-            }
+            kind::PUSH_SHARD | kind::PUSH_SHARD_EARLY => self
+                .answer_push(member, peer, &request, &arrival_times)
+                .await
+                .map(|reply| vec![reply]),
             _ => self.answer_request(member, kind, &request.concat()),
         };
         match reply.map_err(anyhow::Error::downcast::<Reason>) {
@@ -89,7 +109,7 @@ impl StandIns {
         sender: PeerId,
         request: &[Bytes],
         arrival_times: &[Timestamp],
-    ) -> anyhow::Result<Vec<Bytes>> {
+    ) -> anyhow::Result<Bytes> {
         let (guarantee, parts, early_times) = match (request, arrival_times) {
             ([_header, parts @ .., guarantee], &[_, bundle_time, segments_time, _, _]) => {
                 (guarantee, parts, Some([bundle_time, segments_time]))
@@ -104,7 +124,7 @@ impl StandIns {
         let shard = Shard { bundle_shard, segment_shards, justification };
         self.store_shard(package_id, &guarantee, member.index, shard);
         self.measurements.wait_for_reply_time(Instant::now()).await;
-        Ok(vec![encode(&self.sign_assurance(member, &guarantee))])
+        Ok(encode(&self.sign_assurance(member, &guarantee)))
     }
 
     /// Returns the ID of the real builder's package that `guarantee` reports on.
