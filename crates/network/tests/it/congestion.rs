@@ -250,3 +250,56 @@ async fn rate_probed_on_a_short_path_does_not_overflow_the_uplink_on_a_long_one(
         );
     }
 }
+
+/// A host behind `link` sends 5 KB to each of 341 peers, 30 times, and all hosts stall at random. Its
+/// link drops 5 ms of every third burst if `has_outages`. Returns the median time until two thirds have
+/// replied, and the share of lost bytes, both for the last 20 bursts.
+async fn measure_short_bursts(link: Link, has_outages: bool) -> (Duration, f64) {
+    let network = Network::new(1);
+    let start_stalling_host = |index| {
+        let socket = StallingSocket::new(network.bind(index, link), index.into());
+        Endpoint::new(create_config(index, Role::Validator), socket).unwrap()
+    };
+    let endpoints: Vec<_> = (0..=341).map(start_stalling_host).inspect(spawn_server).collect();
+    let (senders, peers) = endpoints.split_at(1);
+    declare_validators(senders, peers);
+    measure_slot(senders, peers, 0).await;
+    let request = Request::new(TrafficClass::Shards, 5_000);
+    let (mut quorum_times, mut lost_bytes) = (Vec::new(), Vec::new());
+    for index in 0..30 {
+        let drop_packets = async {
+            for loss in [f64::from(has_outages && index % 3 == 2), 0.0] {
+                sleep(millis(5)).await;
+                network.set_link(0, Link { loss, ..link });
+            }
+            sleep(millis(490)).await;
+        };
+        let pushes = peers.iter().map(|peer| measure_request(&senders[0], peer, request));
+        let (mut times, ()) = join(join_all(pushes), drop_packets).await;
+        times.sort();
+        quorum_times.push(times[peers.len() * 2 / 3]);
+        lost_bytes.push(senders[0].get_stats().lost_bytes);
+    }
+    quorum_times[10..].sort();
+    (quorum_times[20], (lost_bytes[29] - lost_bytes[9]) as f64 / (20 * peers.len() * 5_000) as f64)
+}
+
+#[tokio::test(start_paused = true)]
+async fn brief_outages_do_not_slow_short_bursts() {
+    // 28 ms on the link, and a round trip of 86 ms.
+    let (time, _) = measure_short_bursts(Link { delay: millis(43), ..Link::default() }, true).await;
+    assert!(time < millis(180), "{time:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn short_bursts_find_the_rate_of_a_slow_link() {
+    for (mbit, queue_ms) in [(50, 50), (100, 50), (100, 10), (250, 5)] {
+        let link = Link { mbit, queue: millis(queue_ms), delay: millis(43), ..Link::default() };
+        let (time, lost_share) = measure_short_bursts(link, false).await;
+        let max_time = get_transfer_time(341 * 5_000, mbit as u32) + millis(120);
+        assert!(
+            time < max_time + millis(60) && lost_share < 0.06,
+            "{time:?}, lost {lost_share} at {mbit} Mbit/s"
+        );
+    }
+}
