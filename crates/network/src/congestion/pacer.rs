@@ -178,17 +178,6 @@ impl Pacer {
         Some(resume_at)
     }
 
-    /// Multiplies the pacer's rates by `factor`, up to the configured rate, and returns `window_rate`
-    /// after the same change.
-    pub fn regain_rate(&mut self, window_rate: f64, factor: f64) -> f64 {
-        let max_rate = self.initial_rate;
-        let raise = |rate: f64| rate.max(max_rate.min(rate * factor));
-        for rate in [&mut self.rate, &mut self.min_rate, &mut self.proven_rate] {
-            *rate = raise(*rate);
-        }
-        raise(window_rate)
-    }
-
     /// Notes the bytes per second that a round delivered while data was waiting.
     pub fn record_delivery_rate(&mut self, delivery_rate: f64) {
         if self.delivery_rates.len() == DELIVERY_RATE_COUNT {

@@ -13,7 +13,7 @@ use super::{
     Feedback,
     pacer::{LimitedPeriod, MIN_RATE, Pacer},
     path::MIN_DATA_BYTES,
-    round::{LONG_QUEUE_THRESHOLD, QUEUE_THRESHOLD, ROUND_SPAN, Round},
+    round::{QUEUE_THRESHOLD, ROUND_SPAN, Round},
     window::{Adjustment, DECREASE_FACTOR, DELAY_TOLERANCE, Window, get_window_seconds},
 };
 use crate::engine::ConnectionKey;
@@ -34,14 +34,6 @@ const DELAY_GAIN: f64 = 0.125;
 const MAX_DELAY_SAMPLE: Duration = Duration::from_millis(250);
 /// The longest pause inside `limited_period`. It exceeds a wait for the CPU.
 const MAX_PAUSE: Duration = Duration::from_millis(100);
-/// A limited period is *short* if the configured rate sends its bytes within this time. It ends before
-/// feedback can raise the rates, so it counts as one probe. Its acknowledgements are spread by the
-/// paths' delays and the hosts' pauses, so they do not show the link's rate.
-const MAX_SHORT_PERIOD: Duration = Duration::from_millis(50);
-/// From this many short periods in a row without loss or a queue on, each raises rates that are below
-/// the configured one by `SHORT_PERIOD_GROWTH`. Behind a short queue, that growth causes loss.
-const MIN_GROWTH_PERIOD_COUNT: u32 = 8;
-const SHORT_PERIOD_GROWTH: f64 = 1.5;
 
 /// The node's congestion state.
 pub(crate) struct Uplink {
@@ -67,32 +59,11 @@ pub(crate) struct Uplink {
     round: Option<Round>,
     /// The latest period in which data was held back. Only its packets tell the uplink's capacity.
     limited_period: LimitedPeriod,
-    /// What has become of the packets of `limited_period`.
-    period_outcome: PeriodOutcome,
-    /// The consecutive periods before it that were short, and had neither shared loss nor a queue.
-    clean_period_count: u32,
-    max_short_period_bytes: u64,
     /// The connections with loss in `round` and in the rounds with a queue that directly precede it.
     lossy_connections: BTreeSet<ConnectionKey>,
     /// The connections that lost packets in `limited_period` while later packets of others passed
     /// theirs. A shared queue keeps the order, so their loss is at their peers' links.
     overtaken_connections: BTreeSet<ConnectionKey>,
-}
-
-#[derive(Default)]
-struct PeriodOutcome {
-    sent_bytes: u64,
-    /// Bytes that were acknowledged without a long queue.
-    timely_bytes: u64,
-    delayed_bytes: u64,
-    has_shared_loss: bool,
-}
-
-impl PeriodOutcome {
-    /// A queue at the uplink delays most of a burst, and busy hosts delay only a part.
-    fn is_short_and_timely(&self, max_bytes: u64) -> bool {
-        self.sent_bytes < max_bytes && self.timely_bytes > self.delayed_bytes
-    }
 }
 
 impl Uplink {
@@ -111,9 +82,6 @@ impl Uplink {
             latest_due_at: now,
             round: None,
             limited_period: LimitedPeriod::new(now),
-            period_outcome: PeriodOutcome::default(),
-            clean_period_count: 0,
-            max_short_period_bytes: (link_rate * MAX_SHORT_PERIOD.as_secs_f64()) as u64,
             lossy_connections: BTreeSet::new(),
             overtaken_connections: BTreeSet::new(),
         }
@@ -147,24 +115,11 @@ impl Uplink {
             self.pacer.poll_delay(now)?
         };
         if !self.limited_period.extend_until(resume_at, MAX_PAUSE, now) {
-            self.finish_period();
             self.round = None;
             self.overtaken_connections.clear();
             self.lossy_connections.clear();
         }
         Some(resume_at)
-    }
-
-    fn finish_period(&mut self) {
-        let outcome = std::mem::take(&mut self.period_outcome);
-        let is_clean =
-            !outcome.has_shared_loss && outcome.is_short_and_timely(self.max_short_period_bytes);
-        self.clean_period_count =
-            if is_clean { self.clean_period_count.saturating_add(1) } else { 0 };
-        if self.clean_period_count >= MIN_GROWTH_PERIOD_COUNT {
-            self.rate = self.pacer.regain_rate(self.rate, SHORT_PERIOD_GROWTH);
-            self.safe_rate = self.rate;
-        }
     }
 
     /// Charges transmitted bytes, including those that bypassed the scheduler.
@@ -189,9 +144,6 @@ impl Uplink {
             entry.0 += charge;
             self.due_times.insert((entry.1, (connection, now)));
             self.charged_rate += charge;
-            if self.limited_period.contains(now) {
-                self.period_outcome.sent_bytes += byte_count as u64;
-            }
         }
     }
 
@@ -237,10 +189,6 @@ impl Uplink {
             return;
         }
         Round::add_feedback(&mut self.round, feedback, now);
-        match feedback.queue_delay > LONG_QUEUE_THRESHOLD {
-            true => self.period_outcome.delayed_bytes += feedback.acked_bytes,
-            false => self.period_outcome.timely_bytes += feedback.acked_bytes,
-        }
         // A single lost packet is probably random.
         if feedback.lost_bytes > feedback.mtu {
             self.lossy_connections.insert(connection);
@@ -262,11 +210,7 @@ impl Uplink {
         if is_shared || !round.has_queue() {
             self.lossy_connections.clear();
         }
-        self.period_outcome.has_shared_loss |= is_shared;
-        // One short burst cannot tell a brief outage from a short queue, but the next one can.
-        let may_be_outage = self.clean_period_count > 0
-            && self.period_outcome.is_short_and_timely(self.max_short_period_bytes);
-        if !is_shared || may_be_outage {
+        if !is_shared {
             round.lost_bytes = 0;
         }
         let rate = if self.rate.is_finite() { self.rate } else { self.pacer.get_rate() };
