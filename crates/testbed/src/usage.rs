@@ -37,6 +37,9 @@ pub struct Usage {
     pub sent_bytes: u64,
     /// Sent bytes that QUIC declared lost.
     pub lost_bytes: u64,
+    /// The bits that the pacer would have allowed at its rate at the end of each slot.
+    #[serde(default)]
+    pub pacer_bits: u64,
     /// Handshakes started.
     pub dial_count: u64,
     /// Streams opened, by their kind.
@@ -55,6 +58,7 @@ impl Usage {
         for (&kind, &count) in &other.stream_counts {
             apply(self.stream_counts.entry(kind).or_default(), count);
         }
+        apply(&mut self.pacer_bits, other.pacer_bits);
         apply(&mut self.dial_count, other.dial_count);
         apply(&mut self.elapsed_us, other.elapsed_us);
         apply(&mut self.context_switch_count, other.context_switch_count);

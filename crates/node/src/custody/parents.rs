@@ -286,8 +286,9 @@ impl Synchronizer {
         Ok(())
     }
 
-    /// Copies the package from another holder, or else reads it as an importer would. That can cost R
-    /// requests, so a holder leaves it to those of a lower rank at first, unless the parent is expiring.
+    /// Copies the package from its guarantors or another holder, or else reads it as an importer would.
+    /// That can cost R requests, so a holder leaves it to those of a lower rank at first, unless the
+    /// parent is expiring.
     async fn fetch_parent(&self, parent: PendingParent) -> Result<Package, RequestError> {
         let (catalog, hash) = (self.custody.catalog.clone(), parent.hash);
         let guarantees =
@@ -305,6 +306,14 @@ impl Synchronizer {
             self.load.pace_background(1).await;
             self.recovery.fetch_parent_package(hash, options).await.ok().flatten()
         };
+        // In a chain, all holders learn of a parent at once, so none of them has it yet.
+        if !is_expiring && let [guarantee] = &guarantees[..] {
+            self.load.pace_background(1).await;
+            if let Ok(Some(package)) = self.recovery.fetch_cached_package(guarantee, options).await
+            {
+                return Ok(package);
+            }
+        }
         if !is_expiring && let Some(package) = copy_package().await {
             return Ok(package);
         }

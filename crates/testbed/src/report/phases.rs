@@ -124,7 +124,12 @@ impl PhaseTables {
         writeln!(output, "  on disk: {:.0} (syncs of {flush_ms:.2} ms)", get_rate(usage.flush_us))?;
         if let Some(link_mbit) = self.run.scenario.cluster.link_mbit {
             let sending_us = usage.sent_bytes as f64 * 8.0 / link_mbit;
-            writeln!(output, "  sending: {:.0}", get_rate(sending_us as u64))?;
+            let pacer_mbit = usage.pacer_bits / usage.elapsed_us.max(1);
+            writeln!(
+                output,
+                "  sending: {:.0} (paced at {pacer_mbit} Mbit/s)",
+                get_rate(sending_us as u64)
+            )?;
         }
         write_percentile_header(output, "% of a machine's CPU time")?;
         write_percentiles(output, "busy", machines.iter().map(|shares| shares.busy * 100.0))?;

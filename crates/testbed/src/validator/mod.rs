@@ -249,7 +249,9 @@ async fn record_slot_usage(node: &Node, timebase: Timebase, recorder: &Recorder,
     let mut previous = measure_at(first_slot).await;
     for run_slot in first_slot.. {
         let current = measure_at(run_slot + 1).await;
-        recorder.append(ValidatorEvent::SlotEnded { run_slot, usage: current.clone() - &previous });
+        let mut usage = current.clone() - &previous;
+        usage.pacer_bits = usage.elapsed_us * u64::from(node.get_status().network.send_rate_mbit);
+        recorder.append(ValidatorEvent::SlotEnded { run_slot, usage });
         previous = current;
     }
 }
