@@ -8,3 +8,43 @@ One host can run three real groups of `target-cadence`, without the ledger, the 
 3. What do 200 crashes, a rotation and the lottery do to 340 chains at once?
 
 1,023 validators with two CPUs each need 256 machines of 8 cores.
+
+## Before any speed work
+One run of ac1a6597 with `shard_relay = "never"`, built without LTO, with `--mtu 1452` on 256 machines. With the default setting, a relay would have held each small shard for up to 430 ms, so that run was not paid for. Four validators, their builders and the machine's tunnel share 8 CPUs. **The hypervisor withheld 20% of the median machine's CPU time, and 46% at p90.** One machine was still waiting at the time limit, so its rollup (of 340) and its validators' records are missing. Invariant 1 therefore fails for signatures of those validators, and every other invariant holds. The tables come from `coreguard-testbed phases`.
+
+The limit counts four trips between the receipt's two signers, the quorum and the builder, two copies of the input on the builder's link, the shards on the signers' links, and refine. Imports, coding and disks count as free.
+
+| ms from the due time, no faults (slots 2 to 7) | p50 | p90 | p99 | Last | Limit: p50; p99 |
+|---|---|---|---|---|---|
+| The second signer has admitted it | 102 | 224 | 3,355 | 28,423 | 42; 90 |
+| It has the bundle | 134 | 442 | 4,890 | 29,298 | 56; 118 |
+| It has refined | 202 | 548 | 5,089 | 29,397 | 96; 204 |
+| It has signed | 212 | 578 | 5,267 | 29,421 | |
+| **The builder has the receipt** | **593** | **1,306** | **13,600** | Never | **217; 355** |
+| The same with 200 down (slots 7.7 to 15) | 587 | 1,017 | 10,000 | 29,661 | 258; 364 |
+
+69% of the heavy and 91% of the light blocks were on time, and 79% and 94% with 200 down. The hypervisor took less in that later range.
+
+| Mean ms, no faults | Fastest 90% | Slowest 1% |
+|---|---|---|
+| Sending or retrying, until admission | 105 | 14,110 |
+| Sending the input, and waiting for the parent and imports | 45 | 2,866 |
+| Computing: refine and coding | 51 | 77 |
+| Waiting for a CPU | 25 | 70 |
+| The signing log | 4 | 31 |
+| Signatures, shards, disks and assurances | 388 | 1,276 |
+
+In each second, a validator computed for 753 ms (executor 402, verifying and storing 216, refine 111), and its threads waited 1,114 ms for a CPU. It synced for 356 ms, and sent for 50. That is 0.9 ms of CPU time per package beside refine. The machines were 52% busy.
+
+**Why the last were last.** 97% of the slowest 1% had their builder or signer on a machine with less than a fifth of idle time, against 38% of the fastest 90%. By the worst of a package's machines, 2% were late where the hypervisor took under a tenth, and 37% where it took over 40%. The slow machine starts a delay, but the design prolongs it:
+
+| Cause | Evidence |
+|---|---|
+| One lead, and refusals for late timers | 1,721 `Overloaded` refusals of late packages, each with a delay of 1.5 s |
+| A chain that is behind never catches up | 12 rollups were late for more than two thirds of the run. 59% of the slowest blocks only waited for their parent. |
+| A rotation | The new group needed 700 to 1,000 ms to find the parent. |
+| A crashed lead | Two silences of 950 ms before a fallback |
+| Loss | 1.1% of the bytes. One rollup's uploads often took 200 ms, which is one more round trip. |
+| Keeping parents | 70 requests of CE 247 per package, because all 16 holders asked each other first. One now goes to a guarantor. |
+
+The ledger kept up, but a block took 1.5 to 2.5 s under load. The median time to finality was 5.1 s, and its p99 11 s for light blocks.
