@@ -20,7 +20,7 @@ All 14 findings were right, and are closed. Each test below failed without its f
 | 6 | Fixed. A repeated run sends the saved blocks alone if their voters have a quorum, since validators take at most 16 in a row. It refuses if they do not follow the fetched head. | `repeated_recovery_sends_the_same_block` |
 | 7 | The guide states it, and the example submits the block again. `follow_ledger` is unchanged: an error at each `Undecided` event would let one faulty leader stop every follower. | `sequencer_repeats_a_block_that_has_a_receipt_…` |
 | 8 | Fixed as proposed. The test uses a correct mapping, which is ignored too. | `child_that_imports_by_package_hash_is_no_block` |
-| 9 | Fixed. The same race existed between the head and the *listing* of an open slot, so a follower that has listed a slot near its expiry now asks all validators for their heads. | `slot_that_expires_before_its_events_…`, `slot_that_expires_before_its_listings_…` |
+| 9 | Fixed. The same race existed between the head and the *listing* of an open slot, so a follower that has listed a slot near its expiry now asks all validators for their heads. Two versions of that test passed without the fix: validators list a slot until they delete it, so the race needs a follower that is suspended in its poll. | `slot_that_expires_before_its_events_…`, `slot_that_expires_before_its_listings_…` |
 | 10 | Fixed. With a ledger, a denial removes a position only once its slot's events show it closed without an entry. | `package_that_expires_while_pending_is_an_error_without_its_events` |
 | 11 | Fixed as proposed. A voter that has refetched the head after losing its disk looks like one without a lock, so `ledger.md` counts it with the liars. | `recovery_does_not_count_a_voter_with_an_empty_disk`, `recovery_needs_enough_voters_of_the_roster_…` |
 | 12 | The timeout is removed, and the changelog states the wait. No test runs the example on a backlog. | |

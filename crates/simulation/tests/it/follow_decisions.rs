@@ -295,20 +295,24 @@ fn withhold_events(cluster: &Cluster) {
 
 #[test]
 fn slot_that_expires_before_its_listings_arrive_is_an_error() {
-    run_with(ClusterConfig { block_ms: Some(1_000), ..create_config(30) }, async |cluster| {
+    run_with(create_config(100), async |cluster| {
         let package = certify_small(cluster, 0).await;
         let cursor = create_cursor_at(cluster, package.signed.anchor_slot);
         withhold_events(cluster);
         wait_until_oldest(cluster, package.signed.anchor_slot - 1).await;
-        cluster.link.delay = Duration::from_millis(100);
-        let followers = Vec::from_iter((0..18).map(|_| resume_from(cluster, &cursor)));
-        let follow = async |(delay_secs, mut follower): (u64, Follower)| {
-            sleep(Duration::from_secs(delay_secs)).await;
-            let result = timeout(Duration::from_secs(60), follower.next_package()).await;
+        let followers = Vec::from_iter((0..20).map(|_| resume_from(cluster, &cursor)));
+        // Each follower's host is suspended at another point of its first poll.
+        let follow = async |(index, mut follower): (u32, Follower)| {
+            let mut next = Box::pin(follower.next_package());
+            if let Ok(result) = timeout(Duration::from_millis(50) * index, &mut next).await {
+                return result.is_ok();
+            }
+            cluster.wait_slots(60).await;
+            let result = timeout(Duration::from_secs(60), next).await;
             result.expect("a follower has skipped the package").is_ok()
         };
         let results = join_all((0..).zip(followers).map(follow)).await;
-        assert!(results[0] && !results[17], "{results:?}");
+        assert!(!results[0] && results[19], "{results:?}");
     });
 }
 
