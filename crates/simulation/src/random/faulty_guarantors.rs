@@ -134,7 +134,11 @@ pub async fn exceed_quota(
         // A successor may fill one quota before it takes over the reports of its predecessor's term.
         let predecessor = cluster.get_holder(cluster.get_host(host).validator, slot);
         if predecessor != host {
-            let inherited = select_stored(predecessor);
+            // A member of the pair claims to hold every report.
+            let inherited = match pair.contains(&predecessor) {
+                true => stored.iter().copied().take(quota).collect(),
+                false => select_stored(predecessor),
+            };
             counts.push(stored.extract_if(.., |report| inherited.contains(report)).count());
         }
         // A lost push leaves room for another set's report, which can then reach two thirds.
