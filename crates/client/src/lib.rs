@@ -42,6 +42,7 @@ mod file_lookup;
 pub mod files;
 mod follow;
 mod holders;
+mod layout;
 mod ledger;
 mod listing;
 mod local_report;

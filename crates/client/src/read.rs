@@ -255,7 +255,7 @@ pub fn compute_file_root(file: &[u8]) -> Option<SegmentTreeRoot> {
 pub(crate) fn get_file_len(guarantee: &VerifiedGuarantee) -> Option<usize> {
     let [digest] = &guarantee.report().results[..] else { return None };
     let file_len = u32::from_le_bytes(digest.result.as_ref().ok()?[..].try_into().ok()?) as usize;
-    let is_file = digest.code_hash == Program::Publish.code_hash()
+    let is_file = Program::from_code_hash(&digest.code_hash).is_some_and(Program::is_publishing)
         && file_len.div_ceil(SEGMENT_LEN) == usize::from(guarantee.export_count());
     is_file.then_some(file_len)
 }

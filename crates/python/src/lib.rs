@@ -44,6 +44,7 @@ mod _native {
         module.add("MAX_FILE_SIZE", PackageBuilder::max_file_len())?;
         module.add("MAX_REFINE_GAS", jam_types::max_refine_gas())?;
         module.add("PUBLISH_CODE_HASH", Program::Publish.code_hash().0)?;
+        module.add("PUBLISH_TRANSPOSED_CODE_HASH", Program::PublishTransposed.code_hash().0)?;
         module.add("SEGMENT_SIZE", coreguard_protocol::SEGMENT_LEN)
     }
 }

@@ -83,6 +83,7 @@ impl Workload {
             bundle_shard: create_bytes(half_len),
             segment_shards: create_bytes(half_len),
             segment_shard_len: 12,
+            overlap_len: 0,
             proof: create_bytes(320),
         };
         let entry = Entry {

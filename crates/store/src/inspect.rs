@@ -96,7 +96,7 @@ pub fn parse_untrusted_record(data: &[u8]) -> Result<usize, Error> {
     let file = directory.replace_file(&get_section_name(0), &content)?;
     let mut record_count = 0;
     let identity = Identity { network_id: [0; 32], validator_key: [0; 32] };
-    Sections::open(directory, Header { identity, salt })?.scan(
+    Sections::open(directory, Header { version: 1, identity, salt })?.scan(
         Location(0)..Location::MAX,
         |record| {
             let reader = BlockReader::new(&file, salt, &record);

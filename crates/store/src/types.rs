@@ -75,6 +75,9 @@ pub struct ShardData {
     /// The concatenated segment shards, `segment_shard_len` bytes each.
     pub segment_shards: Bytes,
     pub segment_shard_len: usize,
+    /// `bundle_shard` ends with this many first bytes of `segment_shards`, which are stored once.
+    /// Unless it is 0, the directory gets format version 2.
+    pub overlap_len: usize,
     /// The encoded proof, opaque to the store.
     pub proof: Bytes,
 }

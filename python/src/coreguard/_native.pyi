@@ -25,6 +25,7 @@ __all__ = [
     "MAX_FILE_SIZE",
     "MAX_REFINE_GAS",
     "PUBLISH_CODE_HASH",
+    "PUBLISH_TRANSPOSED_CODE_HASH",
     "SEGMENT_SIZE",
     "Call",
     "ChainSubmitter",
@@ -53,14 +54,20 @@ _ChainOptions: TypeAlias = tuple[Sequence[int], int, str | PathLike[str] | None,
 MAX_FILE_SIZE: Final[int]
 MAX_REFINE_GAS: Final[int]
 PUBLISH_CODE_HASH: Final[bytes]
+PUBLISH_TRANSPOSED_CODE_HASH: Final[bytes]
 SEGMENT_SIZE: Final[int]
 
 def start_runtime(worker_command: Sequence[str]) -> None: ...
 def receive_message() -> Callable[[], object] | tuple[int, str]: ...
 def load_secret_key(path: str | PathLike[str]) -> bytes: ...
 def build_package(
-    network: Network, secret_key: bytes, core: int, work: _Work, anchor_slot: int | None
-) -> bytes: ...
+    network: Network,
+    secret_key: bytes,
+    core: int,
+    work: _Work,
+    anchor_slot: int | None,
+    package_hash: bytes | None,
+) -> tuple[bytes, bytes | None]: ...
 def compute_file_root(data: bytes) -> bytes | None: ...
 def is_segment_proven(
     segments_root: bytes, index: int, data: bytes, proof: Sequence[bytes]

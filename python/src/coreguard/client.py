@@ -10,7 +10,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from . import _native
 from ._calls import run_call, start_runtime
 from ._native import Cursor, Journal, LedgerCursor, Network
-from .builder import Imports, build_package
+from .builder import Imports, sign_work
 from .errors import CoreguardError, OutcomeUnknownError, ReportMismatchError, UnavailableError
 from .follower import Follower, LedgerFollower
 from .values import (
@@ -121,9 +121,8 @@ class Client:
         if isinstance(report_check, bool):
             return receipt
         core, slot = receipt.report.core, receipt.report.anchor_slot
-        package = build_package(
-            self.network, key, core, data, program=program, imports=imports, anchor_slot=slot
-        )
+        package_hash = receipt.report.package_hash
+        package = sign_work(self.network, key, core, data, program, imports, slot, package_hash)
         return await _check_receipt(receipt, _get_report(report_check, package), deadline)
 
     async def compute_report(

@@ -127,7 +127,11 @@ class Report:
     def get_file_size(self) -> int:
         """Returns the size of the published file, if this reports one successful `publish`."""
         match self.digests:
-            case [Digest(_native.PUBLISH_CODE_HASH, bytes(output))] if len(output) == 4:
+            case [
+                Digest(
+                    _native.PUBLISH_CODE_HASH | _native.PUBLISH_TRANSPOSED_CODE_HASH, bytes(output)
+                )
+            ] if len(output) == 4:
                 return int.from_bytes(output, "little")
         raise InvalidDataError(f"package 0x{self.package_hash.hex()} did not publish a file")
 

@@ -205,6 +205,7 @@ impl Publisher {
                     ))
                     .await;
                 }
+                let work = self.client.select_layout(work).await;
                 let package = work.sign(self.client.network(), core, anchor_slot, &self.key);
                 self.client.submit(&package, options).await
             };

@@ -53,6 +53,9 @@ pub fn build_record(
         proof.extend_from_slice(&shard.justification);
         ShardData {
             index,
+            overlap_len: parameters
+                .code()
+                .measure_overlap(&shard.bundle_shard, &shard.segment_shards),
             bundle_shard: shard.bundle_shard,
             segment_shards: shard.segment_shards,
             segment_shard_len: parameters.code().segment_shard_len(),

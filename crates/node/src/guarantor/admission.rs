@@ -6,11 +6,13 @@ use std::{
 };
 
 use coreguard_protocol::{
-    ChainView, CoreBudget, CoreIndex, Cost, MAX_CLOCK_SKEW, Package, Public, Quota, Reason,
-    Refusal, SEGMENT_LEN, Slot, WorkPackageHash, WorkReport, WorkReportHash,
+    ChainView, CoreBudget, CoreIndex, Cost, MAX_CLOCK_SKEW, Package, Parameters, Public, Quota,
+    Reason, Refusal, SEGMENT_LEN, Slot, WorkPackageHash, WorkReport, WorkReportHash,
     messages::GuaranteeKey,
 };
-use coreguard_refine::{BuilderAuthorizer, Refiner, can_refine, is_report_of};
+use coreguard_refine::{
+    BuilderAuthorizer, Refiner, can_refine, has_overlapping_shards, is_report_of,
+};
 use coreguard_runtime::{Pool, run_blocking};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use tokio::time::{Instant, sleep};
@@ -134,7 +136,8 @@ impl Admission {
         }
         let quota = assignment.epoch.roster().get_quota(core, authorizer.hash());
         // Each rotation's guarantors would admit one such package, however small the quota.
-        if quota.bytes_per_slot.is_some_and(|limit| get_data_len(&package) > limit.get() as usize) {
+        let quota_len = get_quota_len(self.chain.parameters(), &package);
+        if quota.bytes_per_slot.is_some_and(|limit| quota_len > limit.get() as usize) {
             return Err(Reason::Oversize.into());
         }
         let budget = assignment.get_budget(self.chain.parameters());
@@ -326,8 +329,10 @@ impl Admission {
     ) -> Result<Allocation, Refusal> {
         let Claim { account, anchor_slot, .. } = *claim;
         let current_slot = self.chain.get_current_slot();
-        let (is_share, data_len) =
-            (checked.origin != Origin::Builder, get_data_len(&checked.package));
+        let (is_share, data_len) = (
+            checked.origin != Origin::Builder,
+            get_quota_len(self.chain.parameters(), &checked.package),
+        );
         let request = BudgetRequest {
             package_hash: claim.package_hash,
             builder: account.1,
@@ -455,6 +460,12 @@ fn find_report_cost(
         Some(guarantee) => budget.get_cost(budget.measure_report(guarantee.report())),
         None => budget.get_max_cost(),
     }
+}
+
+/// Returns the bytes that count against a builder's quota. Exports that repeat the bundle count once.
+pub fn get_quota_len(parameters: &Parameters, package: &Package) -> usize {
+    let has_overlap = has_overlapping_shards(package, parameters.code());
+    if has_overlap { package.max_bundle_len() } else { get_data_len(package) }
 }
 
 /// Returns a bound on the bytes that are erasure-coded for `package`.

@@ -35,7 +35,6 @@ const SECTIONS_PER_RETENTION: u32 = 8;
 
 /// The durable state of one validator. Reads never wait for a sync, a flush or expiry.
 pub struct Store {
-    header: Header,
     sections: Arc<Sections>,
     index: Index,
     expired_roots: ExpiredRoots,
@@ -108,7 +107,6 @@ impl Store {
         index.replay(padding.start)?;
         let section_slots = config.retention_slots.div_ceil(SECTIONS_PER_RETENTION).max(1);
         let store = Self {
-            header,
             expired_roots: ExpiredRoots::open(sections.clone(), section_slots),
             parent_packages: ParentPackages::open(sections.clone(), section_slots),
             sections,
@@ -118,7 +116,7 @@ impl Store {
             direct_record_bytes: tuning.direct_record_bytes,
             max_write_duration: tuning.max_write_duration,
             recent_heads: RwLock::default(),
-            writer: Mutex::new(Writer::new(padding.end)),
+            writer: Mutex::new(Writer::new(padding.end, header)),
             is_recovered: false.into(),
             has_found_loss: false.into(),
             is_indexed: false.into(),

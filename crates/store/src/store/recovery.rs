@@ -97,7 +97,11 @@ impl Store {
             Ok(())
         })?;
         make_durable(&file, &contents)?;
-        for record in &torn_records {
+        // A kill during a write leaves a prefix of its batch, which is no damage. Repair still adds the shard.
+        let is_written = |record: &&StoredRecord| {
+            self.sections.reaches_offset(section, record.get_blocks_range().end)
+        };
+        for record in torn_records.iter().filter(is_written) {
             self.damage.lock().report(record.entry.report_hash);
         }
         for (location, position) in unreadable {

@@ -6,8 +6,9 @@ use super::Store;
 use super::read::select_current;
 use super::recovery::UnfinishedSection;
 use crate::append_file::AppendFile;
-use crate::directory::{SECTIONS, allow_absent};
+use crate::directory::{IDENTITY_FILE, SECTIONS, allow_absent};
 use crate::error::check_max_len;
+use crate::identity::Header;
 use crate::sections::{Location, SectionTotals, get_section_name};
 use crate::tail_copy::SECTION_RECORDS_START;
 use crate::{Error, Record, StoredRecord};
@@ -26,6 +27,8 @@ pub struct Writer {
     /// Each process starts a new section, so no write follows a torn one.
     active: Option<ActiveSection>,
     next_section: u32,
+    /// The content of `identity`, and the start of each new section.
+    header: Header,
 }
 
 struct ActiveSection {
@@ -45,13 +48,14 @@ pub enum Duplicates {
 }
 
 impl Writer {
-    pub fn new(last_batch: Location) -> Self {
+    pub fn new(last_batch: Location, header: Header) -> Self {
         let next_section = last_batch.get_section().saturating_add(1);
         Self {
             unconfirmed_batch: Some(last_batch),
             unfinished_section: None,
             active: None,
             next_section,
+            header,
         }
     }
 
@@ -65,6 +69,13 @@ impl Writer {
         self.unconfirmed_batch.is_none()
             && self.unfinished_section.is_none()
             && self.active.as_ref().is_none_or(|active| active.number != section)
+    }
+
+    /// Recovery examines only the last section, so the active one must end cleanly before another starts.
+    fn close_section(&mut self) -> Result<(), Error> {
+        self.active.iter_mut().try_for_each(|active| active.file.trim())?;
+        self.active = None;
+        Ok(())
     }
 
     /// Removes what a failed append has left in the active section. If the section expires, and its
@@ -135,7 +146,11 @@ impl Store {
         let anchor_slots = new_records.iter().map(|record| record.entry.anchor_slot);
         let Some(max_anchor_slot) = anchor_slots.max() else { return Ok(()) };
         self.index.flush_backlog()?;
+        let version =
+            new_records.iter().map(|record| record.get_format_version()).fold(0, u32::max);
+        self.raise_format_version(&mut writer, version)?;
 
+        let header = writer.header;
         let section = self.select_section(&mut writer, max_anchor_slot)?;
         let max_len =
             batch_len + if section.file.get_len() == 0 { SECTION_RECORDS_START } else { 0 };
@@ -143,13 +158,13 @@ impl Store {
         let encode_batch = |data: &mut Vec<u8>, start| {
             let data_start = data.len();
             if start == 0 {
-                data.extend(self.header.encode());
+                data.extend(header.encode());
                 data.resize(data_start + SECTION_RECORDS_START, 0);
             }
             for record in &new_records {
                 let location =
                     Location::new(section.number, start + (data.len() - data_start) as u64);
-                stored.push(record.encode(data, self.header.salt, location, stored.is_empty()));
+                stored.push(record.encode(data, header.salt, location, stored.is_empty()));
             }
         };
         if is_direct {
@@ -165,6 +180,17 @@ impl Store {
         section.backfilled_len += backfilled.map(StoredRecord::get_encoded_len).sum::<u64>();
         self.index.insert(&stored);
         superseded.into_iter().for_each(|location| self.damage.lock().remove(location));
+        Ok(())
+    }
+
+    /// Makes a release that lacks `version` refuse the directory, and any section of later records.
+    fn raise_format_version(&self, writer: &mut Writer, version: u32) -> Result<(), Error> {
+        if version > writer.header.version {
+            let header = Header { version, ..writer.header };
+            self.sections.directory.replace_file(IDENTITY_FILE, &header.encode())?;
+            writer.close_section()?;
+            writer.header = header;
+        }
         Ok(())
     }
 
@@ -195,15 +221,13 @@ impl Store {
         writer: &'a mut Writer,
         anchor_slot: u32,
     ) -> Result<&'a mut ActiveSection, Error> {
-        if let Some(active) = &mut writer.active
+        if let Some(active) = &writer.active
             && active.file.get_len() > 0
             && (active.file.get_len() >= self.section_bytes.into()
                 || anchor_slot >= active.anchor_slot_end
                 || self.is_backfill_full(active.backfilled_len))
         {
-            // Recovery examines only the last section, so this one must end cleanly first.
-            active.file.trim()?;
-            writer.active = None;
+            writer.close_section()?;
         }
         let active = match writer.active.take() {
             Some(active) => active,
@@ -223,7 +247,7 @@ impl Store {
                 let anchor_slot_end = anchor_slot.saturating_add(self.section_slots);
                 ActiveSection {
                     number,
-                    file: AppendFile::new_section(file, self.header.salt),
+                    file: AppendFile::new_section(file, writer.header.salt),
                     anchor_slot_end,
                     backfilled_len: 0,
                 }

@@ -33,8 +33,11 @@ impl Model {
     fn run_step(&mut self, store: &Store) {
         self.step += 1;
         let (step, slot) = (self.step, 3 * self.step);
-        let batch: Vec<_> =
+        let mut batch: Vec<_> =
             (0..1 + step % 5).map(|n| create_record((8 * step + n).into(), slot)).collect();
+        if step % 7 == 0 {
+            batch[0] = add_overlap(batch[0].clone());
+        }
         let by_hash = batch.iter().map(|record| (record.entry.report_hash, record.clone()));
         self.attempted.extend(by_hash.clone());
         match store.append(&batch) {

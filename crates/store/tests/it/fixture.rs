@@ -59,9 +59,19 @@ pub fn create_record(seed: u64, anchor_slot: u32) -> Record {
         bundle_shard: create_bytes(rng, bundle_len),
         segment_shards: create_bytes(rng, 12 * segment_count),
         segment_shard_len: 12,
+        overlap_len: 0,
         proof: create_bytes(rng, 320),
     };
     Record { entry, shard: Some(shard) }
+}
+
+/// Makes the bundle shard of `record` end with three quarters of its segment shards.
+pub fn add_overlap(mut record: Record) -> Record {
+    let shard = record.shard.as_mut().unwrap();
+    shard.overlap_len = shard.segment_shards.len() / 4 * 3;
+    shard.bundle_shard =
+        [&shard.bundle_shard[..], &shard.segment_shards[..shard.overlap_len]].concat().into();
+    record
 }
 
 /// Returns `count` records, `per_slot` of them for each anchor slot from 0 on.

@@ -12,6 +12,7 @@ mod expired_roots;
 mod expiry;
 mod fixture;
 mod missing;
+mod overlap;
 mod rebuild;
 mod records;
 mod restore;

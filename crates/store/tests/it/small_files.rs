@@ -36,10 +36,10 @@ fn a_foreign_directory_is_refused_unchanged() {
 
     let (file, mut header) = (disk.open("/data/identity".as_ref(), false).unwrap(), [0; 92]);
     file.read_at(&mut header, 0).unwrap();
-    header[19] = 2;
+    header[19] = 3;
     let checksum = twox_hash::XxHash3_64::oneshot(&header).to_be_bytes();
     file.write_at(&[&header[..], &checksum].concat(), 0).unwrap();
-    assert!(matches!(open(identity), Some(Error::UnsupportedVersion { found: 2, supported: 1 })));
+    assert!(matches!(open(identity), Some(Error::UnsupportedVersion { found: 3, supported: 2 })));
 }
 
 /// A failure here means that the format changed: released directories would become unreadable.

@@ -133,3 +133,24 @@ fn a_failed_append_does_not_return_with_a_section_whose_removal_failed() {
         assert_eq!(list_all(&open_store(&disk)).len(), 1, "seed {seed}");
     }
 }
+
+#[test]
+fn a_write_that_a_kill_has_cut_short_is_a_missing_shard_and_no_damage() {
+    let disk = MemoryFileSystem::new(5);
+    let records = [create_sized_record(1, 900), create_sized_record(2, 9000)];
+    let store = open_store(&disk);
+    store.append(&records[..1]).unwrap();
+    halt_after(&disk, 1);
+    store.append(&records[1..]).unwrap_err();
+    drop(store);
+    disk.set_fault(None);
+    let ShardLocation { path, range, .. } = locate_shard(&disk, &records[1]);
+    disk.open(&path, false)
+        .unwrap()
+        .write_at(&[0; 8192], range.start.next_multiple_of(4096))
+        .unwrap();
+    let store = open_store(&disk);
+    assert_stored(&store, [&records[0], &strip_shard(&records[1])]);
+    assert_eq!(store.list_missing(0..1, |_, _| true).unwrap(), [(0, records[1].entry.report_hash)]);
+    assert_eq!((store.take_damaged(), store.may_lack_records()), (Vec::new(), false));
+}
