@@ -3,6 +3,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
+    time::Duration,
 };
 
 use coreguard_protocol::{
@@ -43,6 +44,9 @@ const BACKLOG_IDLE_SLOTS: Slot = 2;
 const MAX_PROMPT_PACKAGE_COUNT: usize = 8;
 /// Several such uploads delay a newer package by less than a long round trip.
 const MAX_BRIEF_UPLOAD_LEN: usize = 2 << 20;
+
+/// A package in progress waits in about this many queues, after which it makes room for the next.
+const QUEUEING_DELAYS_PER_PACKAGE: u32 = 10;
 
 /// Who sent a package.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -164,7 +168,11 @@ impl Admission {
     /// Charges the outputs in `report`, the result of `job`. It must succeed before that is signed.
     pub fn settle_cost(&self, job: &Job, report: &WorkReport) -> Result<(), Refusal> {
         let budget = job.assignment.get_budget(self.chain.parameters());
-        let cost = budget.get_cost(budget.measure_report(report));
+        let charged_len = budget.measure_report(report);
+        if charged_len > budget.bytes_per_slot as usize {
+            return Err(Reason::Oversize.into());
+        }
+        let cost = budget.get_cost(charged_len);
         let admitted_cost = budget.get_cost(budget.get_charged_len(get_data_len(&job.package), 0));
         if cost > admitted_cost {
             let mut rates = self.get_rates(job.is_repeated).lock();
@@ -433,10 +441,14 @@ impl Admission {
                 self.load.has_spare_capacity() || self.load.has_capacity(2) && jobs.all(is_idle)
             }
         };
-        if !is_admitted {
-            return Err(Reason::Overloaded.retry_after(timing.overload_retry_delay));
-        }
-        Ok(())
+        // A chain that waited for a part of the slot would fall behind by more blocks than are then admitted.
+        let retry_delay = match arrival.is_recent() {
+            true => self.load.get_queueing_delay() * QUEUEING_DELAYS_PER_PACKAGE,
+            false => Duration::MAX,
+        };
+        is_admitted
+            .then_some(())
+            .ok_or(Reason::Overloaded.retry_after(retry_delay.min(timing.overload_retry_delay)))
     }
 }
 

@@ -12,6 +12,7 @@ mod chains;
 mod clock_errors;
 mod cpu_order;
 mod denials;
+mod direct_path;
 mod early_shards;
 mod ended_schedule;
 mod failover;

@@ -291,7 +291,7 @@ impl Driver {
             (&*self.shared, self.pipeline.oldest_index());
         self.submissions.clear();
         if let Some(journal) = journal.as_ref().filter(|_| error.is_final())
-            && let Err(error) = journal.truncate(index).await
+            && let Err(error) = journal.remove_rejected(index).await
         {
             tracing::warn!(%error, "cannot remove a rejected block from the journal");
         }

@@ -1,0 +1,218 @@
+//! A builder sends a small package to all three guarantors, and assembles its receipt (CE 252).
+
+#![allow(clippy::unwrap_used, reason = "a panic fails the test")]
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use coreguard_client::{Client, EventKind, SubmitEvent, SubmitOptions};
+use coreguard_network::{MessageContext, simulation::Link};
+use coreguard_protocol::{
+    Assurance, Reason, SegmentTreeRoot, Signature, codec,
+    messages::{DirectHeader, Status, kind},
+};
+use coreguard_simulation::{Cluster, ClusterConfig, HostIndex, TestPackage, get_builder_key};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+
+use crate::support::*;
+
+const TRIP: Duration = Duration::from_millis(100);
+/// Covers the transfers, the commits and the computation of a small package.
+const MARGIN: Duration = Duration::from_millis(80);
+
+/// Runs `scenario` with a client that is connected to the guarantors of core 0.
+fn run_distant(scenario: impl AsyncFnOnce(&mut Cluster, Client)) {
+    let defaults = ClusterConfig::new(1, 12);
+    let link = Link { delay: TRIP, ..defaults.link };
+    run_with(ClusterConfig { link, packages_per_slot: 48, ..defaults }, async |cluster| {
+        let client = cluster.create_client();
+        client.warm_up(0).await.unwrap();
+        scenario(cluster, client).await;
+    });
+}
+
+#[track_caller]
+fn check_trips(latency: Duration, trip_count: u32) {
+    assert!(latency <= TRIP * trip_count + MARGIN, "{latency:?} exceeds {trip_count} trips");
+}
+
+async fn measure_latency(client: &Client, package: &TestPackage) -> Duration {
+    let start = Instant::now();
+    let receipt = client.submit(&package.signed, SubmitOptions::default()).await.unwrap();
+    let latency = start.elapsed();
+    assert_eq!(
+        *receipt.to_receipt().verify(client.network()).unwrap().guarantee().report(),
+        package.report
+    );
+    latency
+}
+
+/// Makes each of `hosts` send what `rewrite` returns in place of its statuses on CE 252.
+fn rewrite_statuses(cluster: &Cluster, hosts: &[HostIndex], rewrite: fn(Status) -> Status) {
+    for &host in hosts {
+        cluster.get_host(host).behavior.lock().rewrite = Some(Box::new(move |context, message| {
+            Some(match context.kind {
+                kind::SUBMIT_DIRECT => codec::encode(&rewrite(codec::decode(&message).unwrap())),
+                _ => message,
+            })
+        }));
+    }
+}
+
+/// Returns the list to which the guarantors of core 0 add the stream kind of each message that they send.
+fn record_kinds(cluster: &Cluster) -> Arc<Mutex<Vec<u8>>> {
+    let kinds = Arc::new(Mutex::new(Vec::new()));
+    for host in cluster.get_guarantors(0) {
+        let kinds = kinds.clone();
+        let record = move |context: &MessageContext, message: Bytes| {
+            kinds.lock().push(context.kind);
+            Some(message)
+        };
+        cluster.get_host(host).behavior.lock().rewrite = Some(Box::new(record));
+    }
+    kinds
+}
+
+#[test]
+fn receipt_takes_five_trips_and_no_share() {
+    run_distant(async |cluster, client| {
+        let (package, kinds) = (prepare_small(cluster, 0), record_kinds(cluster));
+        check_trips(measure_latency(&client, &package).await, 5);
+        assert!(
+            cluster
+                .get_guarantors(0)
+                .iter()
+                .all(|&host| cluster.observer.has_signed(host, &package))
+        );
+        let lead_kinds = [kind::SUBMIT_AND_WATCH, kind::SHARE_BUNDLE, kind::SHARE_PACKAGE];
+        assert!(kinds.lock().iter().all(|kind| !lead_kinds.contains(kind)));
+    });
+}
+
+#[test]
+fn dead_guarantor_costs_a_takeover_and_no_timeout() {
+    for position in 0..3 {
+        run_distant(async |cluster, client| {
+            cluster.kill([cluster.get_guarantors(0)[position]]);
+            check_trips(measure_latency(&client, &prepare_small(cluster, 0)).await, 8);
+            sleep(Duration::from_secs(3)).await;
+            check_trips(measure_latency(&client, &prepare_small(cluster, 0)).await, 5);
+        });
+    }
+}
+
+#[test]
+fn builder_that_reaches_one_guarantor_gets_its_receipt() {
+    run_distant(async |cluster, client| {
+        let builder = *cluster.list_clients().end();
+        cluster.network.set_cuts(cluster.get_pair(0).map(|host| (builder, host)));
+        // The guarantor shares the bundle 500 ms after it has signed.
+        check_trips(measure_latency(&client, &prepare_small(cluster, 0)).await, 5 + 7);
+        sleep(Duration::from_secs(3)).await;
+        // The builder asks for the shares once it is admitted.
+        check_trips(measure_latency(&client, &prepare_small(cluster, 0)).await, 2 + 7);
+    });
+}
+
+#[test]
+fn guarantor_whose_attempt_fails_gets_the_package_from_another() {
+    run_distant(async |cluster, client| {
+        let (builder, [refusing, ..]) = (*cluster.list_clients().end(), cluster.get_guarantors(0));
+        cluster.network.set_cuts([(builder, refusing)]);
+        client.warm_up(0).await.unwrap();
+        sleep(Duration::from_secs(2)).await;
+        let package = prepare_small(cluster, 0);
+        check_trips(measure_latency(&client, &package).await, 7);
+        assert_eq!(cluster.observer.count_refines(refusing, &package), 1);
+    });
+}
+
+#[test]
+fn group_of_an_earlier_release_is_sent_the_package_through_a_lead() {
+    run_distant(async |cluster, client| {
+        rewrite_statuses(cluster, &cluster.get_guarantors(0), |_| {
+            Status::Refused(Reason::Unsupported.into())
+        });
+        check_trips(measure_latency(&client, &prepare_small(cluster, 0)).await, 2 + 2 + 7);
+        let kinds = record_kinds(cluster);
+        check_trips(measure_latency(&client, &prepare_small(cluster, 0)).await, 7);
+        assert!(!kinds.lock().contains(&kind::SUBMIT_DIRECT));
+    });
+}
+
+#[test]
+fn false_assurances_are_dropped_and_the_guarantors_complete_the_receipt() {
+    let falsify = |status| match status {
+        Status::Assured(batch) => {
+            let signature = Signature([1; 64].into());
+            Status::Assured(
+                batch.into_iter().map(|entry| Assurance { signature, ..entry }).collect(),
+            )
+        }
+        status => status,
+    };
+    // The others forward those of one liar. After three, the builder waits 300 ms for a certificate.
+    for (liar_count, trip_count) in [(1, 6), (3, 6 + 3)] {
+        run_distant(async |cluster, client| {
+            rewrite_statuses(cluster, &cluster.get_guarantors(0)[..liar_count], falsify);
+            let latency = measure_latency(&client, &prepare_small(cluster, 0)).await;
+            assert!(latency > TRIP * (trip_count - 1) + MARGIN, "{latency:?}");
+            check_trips(latency, trip_count);
+        });
+    }
+}
+
+#[test]
+fn false_offered_guarantee_changes_no_report_and_refuses_no_package() {
+    for is_by_hash in [false, true] {
+        run(async |cluster| {
+            let (parent, other) =
+                (certify_small(cluster, 1).await, certify_small(cluster, 1).await);
+            let (work, mut report) = (build_work(cluster, 100), parent.report.clone());
+            let work = match is_by_hash {
+                true => {
+                    report.package_spec = other.report.package_spec.clone();
+                    report.package_spec.hash = parent.hash();
+                    work.import(parent.hash(), 2)
+                }
+                false => {
+                    report.package_spec.exports_count = 2;
+                    report.results[0].refine_load.exports = 2;
+                    work.import(SegmentTreeRoot::from(parent.exports.root()), 2)
+                }
+            };
+            let (child, client) = (cluster.prepare(0, work), cluster.create_client());
+            let parents = vec![sign_guarantee(cluster, report).guarantee().clone()];
+            let header = codec::encode(&DirectHeader { core: 0, parents });
+            let messages: [&[u8]; 3] =
+                [&header, &child.signed.encoded, &child.signed.extrinsics.concat()];
+            let host = cluster.get_guarantors(0)[0];
+            let replies =
+                exchange(client.endpoint(), host, kind::SUBMIT_DIRECT, &messages).await.unwrap();
+            assert!(matches!(codec::decode(replies.last().unwrap()), Ok(Status::Available(_))));
+            assert!(cluster.observer.has_signed(host, &child));
+        });
+    }
+}
+
+#[test]
+fn package_that_would_arrive_after_a_rotation_goes_to_the_next_group() {
+    run_distant(async |cluster, client| {
+        let on_event = |event: SubmitEvent<'_>| {
+            assert!(!matches!(event.kind, EventKind::Failed(_)), "{}", event.kind)
+        };
+        let options = SubmitOptions { on_event: Some(Arc::new(on_event)), ..Default::default() };
+        let rotation_end = cluster.parameters().get_rotation(cluster.get_slot()).end;
+        cluster.wait_for_slot(rotation_end - 1).await;
+        let send_time = Instant::now() + cluster.parameters().slot_duration() - TRIP / 2;
+        for time in [Instant::now(), send_time] {
+            tokio::time::sleep_until(time).await;
+            let work = build_work(cluster, 1_000);
+            cluster.prepare(0, work.clone());
+            let (work, key) = (work.build().unwrap(), get_builder_key());
+            client.submit_work(&work, &key, 0, &[], options.clone()).await.unwrap();
+        }
+        check_trips(send_time.elapsed(), 5);
+    });
+}
