@@ -15,6 +15,20 @@ Each validator had two ends of retention: one by the confirmed time, for imports
 
 The saved time stops at the upgrade, so deletion is late by its duration. That exposed a wrong answer: 0.3.0 has by then deleted packages of slots that the ledger retains. Their slots close without events, and a package with a receipt would be `Expired`. Refusing to seal those slots would stop all closure for as long. The header's `complete_start` marks them instead.
 
+## A rollback that keeps `ledger/`
+
+The old head resumes with its old `complete_start`, and counts the rollback as a halt. 0.3.0 has meanwhile certified and deleted packages of slots that the ledger calls retained and open. They closed without events, so a package with a receipt was `Expired`.
+
+| Option | Why not |
+|---|---|
+| The guide says to delete `ledger/` | Nothing enforces it, and one validator that was down restores the old head. |
+| A validator deletes its own `ledger/` | It fetches the old head from any peer that has kept it. |
+| A validator seals and denies nothing below its store's `expired-end` | Safe, but no slot would close for a whole retention period. |
+| Statements carry that slot | It differs between validators, so the statements would not aggregate. |
+| The same rule, and one bit in the statement. More than a third advance `complete_start` to the clock's oldest retained slot. | Chosen. Liars alone cannot advance it. Fewer than a third with the bit count as lost disks, and the others close the slots. |
+
+Deletion is still late by the rollback's length, as after any halt. `package_that_was_deleted_during_a_rollback_is_not_called_expired` and `upgrade/test_rollback_expires_receipt.py` cover it.
+
 ## Wrong first guesses
 
 - **"Events are kept for two retention periods" is `retained_start` less one period.** After a jump, a child imports a parent whose anchor is many periods earlier, and that difference drops the parent's root with the parent. A halt has the same effect for its length. `history_start` counts the second period by running time too.
@@ -64,7 +78,6 @@ If both the package and its expired parent have two certified reports, no data i
 
 ## Open
 
-- **A long rollback can give a wrong answer.** If a network returns to 0.3.0 for a whole retention period and keeps `ledger/`, the old head resumes with its old `complete_start`. By the code, a package that had a receipt and was deleted meanwhile is then `Expired`. The operator guide says to delete `ledger/`, but nothing enforces it. A validator should not seal or deny a slot below its store's `expired-end` that is at or after `get_complete_start()`.
 - **Roots that expired before the upgrade** are not copied to a refilled or new validator. Audits of their importers become incomplete once more than a third have lost them.
 - **A successor counts as down** for listings of its predecessor's open slots. A client could ask both keys instead.
 - **Speed.** The index of expired events reads 262,144 events in four slots, so a refill at the second target needs a calculated 41 hours. An empty disk has the present as its retention time, so a first block that needs its vote takes several rounds.

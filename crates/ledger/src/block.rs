@@ -38,7 +38,7 @@ pub struct Header {
     /// The first slot whose second retention period has not ended. No retained package imports from
     /// an earlier one.
     pub history_start: Slot,
-    /// As in the [`Origin`].
+    /// As in the [`Origin`]. It advances after a rollback to an earlier release that has deleted data.
     pub complete_start: Slot,
     /// The epoch whose roster signs this block: that of its parent's time, or the schedule's last.
     pub voter_epoch: EpochIndex,
@@ -63,7 +63,7 @@ impl Header {
         hash_value(&(self.network_id, self.voter_epoch, self.events_root, hash_value(self)))
     }
 
-    /// Returns the first retained slot of which no package was deleted before the first block. Only from
+    /// Returns the first retained slot of which no earlier release has deleted a package. Only from
     /// there on does the lack of an event show that a package never had a receipt.
     pub fn get_complete_start(&self) -> Slot {
         self.retained_start.max(self.complete_start)

@@ -76,6 +76,7 @@ pub(crate) fn find_common_statement(
         }
     }
     let supporters = support_counts.iter().positions(|&count| count > 0).map(|i| statements[i].0);
+    let has_deleted = supporters.clone().all(|each| each.has_deleted);
     let lagging = supporters.filter(|each| each.lagging_cores.iterate_values().contains(&true));
     let [new_count, retried_count] = deferred_cores.map(|cores| cores.len());
     let is_acceptable = new_count
@@ -85,5 +86,6 @@ pub(crate) fn find_common_statement(
         claims: claims.into_iter().collect(),
         lagging_cores: lagging_cores.into_iter().collect(),
         sealed_end: lagging.map(|each| each.sealed_end).min().unwrap_or(state.get_settled_end()),
+        has_deleted,
     })
 }

@@ -11,6 +11,8 @@
 //! 4. **Inherit.** A successor neither seals nor denies what its predecessor may have assured.
 //! 5. **Loss.** Nor does a validator deny what it may have lost. It seals such a slot only once no
 //!    validator at all holds an unregistered report of it.
+//! 6. **Deletion.** Nor does it deny what an earlier release may have deleted. It seals such a slot only
+//!    once the head no longer calls it complete.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -76,6 +78,8 @@ pub struct Holdings {
     lost_end: Slot,
     /// No validator holds an unregistered report that is anchored before this slot.
     registered_end: Slot,
+    /// The store has deleted reports that are anchored before this slot, as expired.
+    deleted_end: Slot,
     /// The head's height when a quorum had no later one, or `None` before that.
     start_height: Option<Height>,
     /// The height on which the last statement was made, and each core's first unsealed slot in it.
@@ -108,6 +112,7 @@ impl Default for Holdings {
             doubtful: BTreeSet::new(),
             lost_end: 0,
             registered_end: 0,
+            deleted_end: 0,
             start_height: None,
             seals: None,
         }
@@ -165,6 +170,20 @@ impl Holdings {
         self.lost_end = self.lost_end.max(lost_end);
     }
 
+    /// Notes that the store has deleted the reports before `deleted_end`, with the same order.
+    pub fn set_deleted_end(&mut self, deleted_end: Slot) {
+        self.deleted_end = deleted_end;
+    }
+
+    /// Returns whether slots that `state` calls complete were deleted. Only an earlier release does that.
+    fn has_deleted(&self, state: &State) -> bool {
+        self.deleted_end > state.header().get_complete_start()
+    }
+
+    fn has_deleted_open_slot(&self, state: &State) -> bool {
+        self.has_deleted(state) && self.deleted_end > state.header().closed_end
+    }
+
     /// Returns the end of the slots that a loss keeps this validator from sealing on `state`, if any.
     pub fn get_unsealable_end(&self, state: &State) -> Option<Slot> {
         Some(self.lost_end).filter(|&end| end > state.header().closed_end.max(self.registered_end))
@@ -177,6 +196,7 @@ impl Holdings {
             self.iterate_unsealing(state, core).next().is_none_or(|e| e.anchor_slot >= end_slot)
         };
         self.is_head_confirmed()
+            && !self.has_deleted_open_slot(state)
             && end_slot <= state.get_settled_end().min(self.known_end)
             && !self.needs_inherited(state)
             && (0..state.parameters().core_count()).all(is_core_registered)
@@ -255,11 +275,13 @@ impl Holdings {
         }
     }
 
-    /// Rules 2 to 5. A voter makes one statement on each head.
+    /// Rules 2 to 6. A voter makes one statement on each head.
     pub fn draft_statement(&mut self, state: &State) -> StatementDraft {
         let (settled_end, cores) = (state.get_settled_end(), 0..state.parameters().core_count());
         let uninherited_end = if self.inherited.is_none() { self.term_start } else { 0 };
+        let has_deleted = self.has_deleted(state);
         let unknown_end = uninherited_end.max(self.get_unsealable_end(state).unwrap_or(0));
+        let unknown_end = if has_deleted { unknown_end.max(self.deleted_end) } else { unknown_end };
         let get_sealed_end = |core| {
             let is_unknown_open = state.get_core_summary(core).closed_end < unknown_end;
             match self.iterate_unsealing(state, core).next() {
@@ -273,12 +295,14 @@ impl Holdings {
             claims: [].into_iter().collect(),
             lagging_cores: sealed_ends.iter().map(|&end| end < settled_end).collect(),
             sealed_end: lagging_ends.min().unwrap_or_default(),
+            has_deleted,
         };
         self.seals =
             Some((state.header().height, statement.iterate_sealed_ends(settled_end).collect()));
 
         let is_deniable = |entry: &Entry| {
             (uninherited_end.max(self.lost_end)..settled_end).contains(&entry.anchor_slot)
+                && entry.anchor_slot >= self.deleted_end
                 && self.is_scanned
                 && !self.doubtful.contains(entry)
                 && !self.inherited.as_ref().is_some_and(|inherited| inherited.contains(entry))
@@ -321,13 +345,14 @@ impl Holdings {
             || !self.is_head_confirmed()
             || self.needs_inherited(state)
             || self.get_unsealable_end(state).is_some() && state.header().closed_end < term_end
+            || self.has_deleted_open_slot(state)
         {
             return None;
         }
         let is_earlier = |entry: &&Entry| entry.anchor_slot < term_end;
         let (lost, candidates): (Vec<_>, Vec<_>) = (state.iterate_entries(..).filter(is_earlier))
             .filter(|entry| is_undecided(state, entry))
-            .partition(|entry| entry.anchor_slot < self.lost_end);
+            .partition(|entry| entry.anchor_slot < self.lost_end.max(self.deleted_end));
         let known =
             self.entries.keys().chain(self.inherited.iter().flatten()).chain(&self.doubtful);
         let entries = known.filter(is_earlier).copied().chain(lost).collect();

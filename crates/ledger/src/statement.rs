@@ -69,6 +69,8 @@ pub struct Statement {
     pub lagging_cores: Runs<bool>,
     /// The first slot that is not sealed on the lagging cores.
     pub sealed_end: Slot,
+    /// Whether an earlier release has deleted data of a slot that the head calls complete.
+    pub has_deleted: bool,
 }
 
 impl Statement {
@@ -89,6 +91,7 @@ impl Statement {
         other.is_well_formed(head.get_listed_entries().len(), head.parameters().core_count())
             && claims.all(|(claim, other_claim)| [claim, Claim::Unknown].contains(&other_claim))
             && ends.all(|(end, other_end)| other_end <= end)
+            && (self.has_deleted || !other.has_deleted)
     }
 
     /// Iterates over each core's first unsealed slot, on a head whose first unsettled one is `settled_end`.
@@ -114,6 +117,8 @@ pub(crate) struct Tally {
     pub claims: Vec<Claim>,
     /// For each core, the first slot that fewer than two thirds seal.
     pub sealed_ends: Vec<Slot>,
+    /// Whether more than a third state [`Statement::has_deleted`].
+    pub has_deleted: bool,
 }
 
 impl Tally {
@@ -126,7 +131,9 @@ impl Tally {
     ) -> Self {
         let mut claim_counts = vec![[0; 3]; entry_count];
         let mut seal_counts = vec![BTreeMap::<Slot, usize>::new(); parameters.core_count().into()];
+        let mut deleter_count = 0;
         for (statement, voter_count) in statements {
+            deleter_count += if statement.has_deleted { voter_count } else { 0 };
             for (counts, claim) in claim_counts.iter_mut().zip(statement.claims.iterate_values()) {
                 counts[claim as usize] += voter_count;
             }
@@ -157,6 +164,7 @@ impl Tally {
         Self {
             claims: claim_counts.into_iter().map(decide_claim).collect(),
             sealed_ends: seal_counts.into_iter().map(find_sealed_end).collect(),
+            has_deleted: deleter_count >= parameters.confirmation_threshold(),
         }
     }
 }

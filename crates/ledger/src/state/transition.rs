@@ -4,6 +4,8 @@
 //! 2. **Drop.** It is dropped if its slot is settled at the parent and two thirds deny it.
 //! 3. **Close.** A core's slot closes if two thirds seal it, or if its retention ends.
 //! 4. **Register.** A block may list any pending entry, and a new one whose slot is open and has begun.
+//! 5. **Deletion.** If more than a third state that an earlier release has deleted data of complete
+//!    slots, `complete_start` advances to the oldest slot that the block's time retains.
 
 use std::{collections::BTreeSet, ops::RangeInclusive, sync::Arc, time::Duration};
 
@@ -118,9 +120,13 @@ impl State {
             voter_epoch: self.overview.get_next_voter_epoch(parameters),
             ..*parent
         };
-        overview.first_slot =
-            overview.first_slot.min(parameters.get_slot(Duration::from_millis(time_ms)));
+        let slot = parameters.get_slot(Duration::from_millis(time_ms));
+        overview.first_slot = overview.first_slot.min(slot);
         let tally = self.tally_statements(&body.statements);
+        if tally.has_deleted {
+            overview.header.complete_start =
+                parent.complete_start.max(parameters.get_oldest_retained_anchor(slot));
+        }
         let transition = Transition { overview, changes: Changes::new(), events: Vec::new() };
         let mut draft = Draft { parent: self, transition, body };
         draft.decide_entries(&tally.claims);

@@ -148,6 +148,7 @@ impl Script {
             claims: [].into_iter().collect(),
             lagging_cores: [false; 2].into_iter().collect(),
             sealed_end: 0,
+            has_deleted: false,
         };
         let secret = &self.fixture.secrets[usize::from(index)];
         let statement = SignedStatement::new(statement, &self.head.hash(), secret, false);
@@ -366,6 +367,7 @@ fn voter_signs_only_a_common_statement_that_its_own_implies() {
             claims: [claim].into_iter().collect(),
             lagging_cores: [true, false].into_iter().collect(),
             sealed_end,
+            has_deleted: false,
         };
         let effects = script.send_message(sender, Message::GetSignature(statement.into()));
         effects.messages.iter().any(|(_, reply)| matches!(reply.message, Message::Signature(_)))

@@ -48,6 +48,7 @@ fn lead_round(
             claims: head.get_listed_entries().iter().map(draw_claim).collect(),
             lagging_cores: (0..head.parameters().core_count()).map(|_| false).collect(),
             sealed_end: 0,
+            has_deleted: false,
         };
         statements.push((index, statement.clone()));
         let statement = SignedStatement::new(statement, &head.hash(), secret, false);

@@ -36,7 +36,7 @@ fn save_lost_end(store: &Store, lost_end: Slot) {
     }
 }
 
-fn to_entry(record: &StoredRecord) -> Entry {
+pub(super) fn to_entry(record: &StoredRecord) -> Entry {
     let coreguard_store::Entry {
         core, anchor_slot, report_hash, package_hash, segments_root, ..
     } = record.entry;
@@ -90,6 +90,11 @@ impl Catalog {
         let lost_end = anchor_end.ok_or(Reason::NotSynced)?;
         save_lost_end(&self.store, lost_end);
         Ok(lost_end)
+    }
+
+    /// Returns the slot before which any release has deleted reports as expired, or zero.
+    pub fn load_deleted_end(&self) -> Slot {
+        self.store.read_expired_end()
     }
 
     /// Returns one page of the stored reports from `start_slot` on.

@@ -93,9 +93,11 @@ impl Ledger {
         // A guarantor's clock, and so an anchor, can be ahead of the network's time.
         let anchor_end = (chain.agreement.get_irreversible_time())
             .map(|time| chain.parameters().get_slot(time + 2 * MAX_CLOCK_SKEW) + 2);
-        let lost_end = run_blocking(Pool::Background, move || catalog.load_lost_end(anchor_end));
-        let lost_end = lost_end.await?;
-        self.get_view().holdings.lock().add_loss(lost_end);
+        let load = move || (catalog.load_lost_end(anchor_end), catalog.load_deleted_end());
+        let (lost_end, deleted_end) = run_blocking(Pool::Background, load).await;
+        let mut holdings = self.get_view().holdings.lock();
+        holdings.add_loss(lost_end?);
+        holdings.set_deleted_end(deleted_end);
         Ok(())
     }
 

@@ -20,7 +20,7 @@ fn build_config(validator_count: HostIndex) -> ClusterConfig {
 }
 
 /// Drops the messages of the rounds. Heads are still served.
-fn halt_ledger(cluster: &Cluster) {
+pub fn halt_ledger(cluster: &Cluster) {
     for host in &cluster.hosts {
         host.behavior.lock().rewrite = Some(Box::new(|context, message| {
             let is_delivery = (context.kind, context.is_initiator) == (kind::LEDGER, true)
@@ -30,7 +30,7 @@ fn halt_ledger(cluster: &Cluster) {
     }
 }
 
-fn resume_ledger(cluster: &Cluster) {
+pub fn resume_ledger(cluster: &Cluster) {
     cluster.hosts.iter().for_each(|host| host.behavior.lock().rewrite = None);
 }
 

@@ -9,7 +9,10 @@ use coreguard_protocol::{SCATTER_SLOTS, SegmentTreeRoot, Slot, codec, messages::
 use coreguard_refine::BuiltinRefiner;
 use coreguard_simulation::{Cluster, ClusterConfig, FaultyPeer, HostIndex, TestPackage};
 
-use crate::support::*;
+use crate::{
+    ledger_halts::{halt_ledger, resume_ledger},
+    support::*,
+};
 
 const RETENTION_SLOTS: Slot = 150;
 const JUMP_SLOTS: Slot = 2_400;
@@ -149,6 +152,42 @@ fn package_that_was_deleted_before_the_first_block_is_not_called_expired() {
             cluster.create_client().fetch_verdict(0, anchor_slot, packages[0].hash()).await;
         assert_eq!(verdict.unwrap(), Verdict::PastRetention);
     });
+}
+
+#[test]
+fn package_that_was_deleted_during_a_rollback_is_not_called_expired() {
+    // In the second case, two validators still hold the package, and would otherwise see it dropped.
+    for deleter_count in [6, 4] {
+        run_with(build_config(), async |cluster| {
+            // Release 0.3.0 leaves `ledger/` unchanged, and deletes by its own running time.
+            halt_ledger(cluster);
+            cluster.wait_slots(30).await;
+            let deleted = [certify_small(cluster, 0).await];
+            cluster.wait_slots(RETENTION_SLOTS - 20).await;
+            let retained = certify_small(cluster, 0).await;
+            cluster.wait_slots(60).await;
+            let deleted_end = cluster.parameters().get_oldest_retained_anchor(cluster.get_slot());
+            cluster.kill(cluster.list_hosts());
+            cluster.wait_slots(1).await;
+            (0..deleter_count)
+                .for_each(|host| cluster.open_store(host).expire(deleted_end).unwrap());
+            resume_ledger(cluster);
+            cluster.restart(cluster.list_hosts()).await;
+            assert_eq!(count_holders(cluster, &deleted), usize::from(6 - deleter_count));
+            let unsubmitted = prepare_small(cluster, 0);
+            cluster.wait_slots(40).await;
+
+            assert!(get_retained_start(cluster, 0) <= deleted[0].signed.anchor_slot);
+            let client = cluster.create_client();
+            let fetch_verdict = async |package: &TestPackage| {
+                client.fetch_verdict(0, package.signed.anchor_slot, package.hash()).await.unwrap()
+            };
+            assert_eq!(fetch_verdict(&deleted[0]).await, Verdict::PastRetention);
+            assert!(matches!(fetch_verdict(&retained).await, Verdict::Certified(_)));
+            // Slots close again without waiting for a retention period.
+            assert_eq!(fetch_verdict(&unsubmitted).await, Verdict::Expired);
+        });
+    }
 }
 
 #[test]
