@@ -21,7 +21,7 @@ use crate::{
 /// for milliseconds behind the commit.
 pub const COPY_BATCH_SIZE: usize = 256;
 /// Copying this many guarantees takes about as much CPU time as one small request.
-const GUARANTEES_PER_REQUEST: usize = 16;
+pub(super) const GUARANTEES_PER_REQUEST: usize = 16;
 
 pub fn get_position(entry: &Entry) -> ListPosition {
     ListPosition { anchor_slot: entry.anchor_slot, report_hash: entry.report_hash.into() }

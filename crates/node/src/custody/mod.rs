@@ -41,18 +41,20 @@ mod record;
 mod recoverability;
 mod release;
 mod retirement;
+mod revalidation;
 mod saved_scan;
 mod synchronizer;
 mod throughput;
 mod transfers;
 mod verifier;
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use coreguard_coding::Exports;
 use coreguard_protocol::{
-    SegmentTreeRoot, Slot, Tenure, VerifiedGuarantee, WorkPackageHash, messages::GuaranteeKey,
+    SegmentTreeRoot, Slot, Tenure, VerifiedGuarantee, WorkPackageHash,
+    messages::{GuaranteeKey, ListPosition},
 };
 use coreguard_recovery::{LocalSource, RefinedPackage};
 use coreguard_store::{FileSystem, SigningLog, StateFiles, Store, StoreConfig, Tuning};
@@ -114,6 +116,8 @@ pub struct Custody {
     releases: Releases,
     /// Where the last run stopped, until `certified` takes it.
     saved_cursor: Mutex<Cursor>,
+    /// The stored guarantees that `revalidation` has found invalid, each with whether it has expired.
+    invalid_guarantees: Mutex<BTreeMap<ListPosition, bool>>,
     chain: Arc<Chain>,
     load: Arc<LoadMonitor>,
 }
@@ -138,6 +142,7 @@ impl Custody {
             ingest: Ingest::start(catalog.clone(), chain.clone(), load.clone(), events, supervisor),
             releases: Releases::load(catalog.store.files().clone()),
             saved_cursor: cursor.into(),
+            invalid_guarantees: Mutex::default(),
             catalog,
             candidates: Candidates::default(),
             cache: PackageCache::new(cache_bytes),

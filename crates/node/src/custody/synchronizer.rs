@@ -13,6 +13,7 @@
 //! | `bandwidth` | Enforces `repair_mbit` |
 //! | `recoverability` | Finds the shards that nobody can supply |
 //! | `parents` | Keeps some of the packages whose hashes stored reports name |
+//! | `revalidation` | Replaces the guarantees that were stored under a dropped schedule record |
 //! | `maintenance` | Flushes, scrubs and expires the store |
 
 use std::{sync::Arc, time::Duration};
@@ -61,6 +62,7 @@ impl Synchronizer {
         supervisor.spawn_service("candidates", this.clone().follow_candidates());
         supervisor.spawn_service("recoverability", this.clone().poll_holders());
         supervisor.spawn_service("parents", this.clone().keep_parents());
+        supervisor.spawn_service("revalidation", this.clone().revalidate_guarantees());
         supervisor.spawn_service("store maintenance", this.clone().maintain_store());
         this
     }

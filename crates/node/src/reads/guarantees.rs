@@ -176,7 +176,8 @@ fn look_up_keys(
 ) -> Result<Vec<GuaranteeLookup>, RequestError> {
     let (catalog, mut lookups, mut batch_len) = (&custody.catalog, Vec::new(), 0);
     for (key, is_synced) in keys {
-        let guarantees = catalog.find_guarantees(key)?;
+        let mut guarantees = catalog.find_guarantees(key)?;
+        guarantees.retain(|guarantee| !custody.is_invalidated(guarantee.into()));
         let lookup = match (guarantees.is_empty(), is_synced) {
             (false, _) => {
                 GuaranteeLookup::Found(guarantees.iter().map(|g| g.guarantee().clone()).collect())

@@ -13,6 +13,7 @@ mod clock_errors;
 mod cpu_order;
 mod denials;
 mod direct_path;
+mod dropped_records;
 mod early_shards;
 mod ended_schedule;
 mod failover;

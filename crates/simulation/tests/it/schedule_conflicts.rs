@@ -32,7 +32,7 @@ use crate::{
 /// The key ID of the first validator that a retired authority key appoints.
 const FIRST_FALSE_KEY_ID: u16 = 600;
 
-fn build_config(validator_count: u16) -> ClusterConfig {
+pub fn build_config(validator_count: u16) -> ClusterConfig {
     ClusterConfig { epoch_count: 2, ..ClusterConfig::new(1, validator_count) }
 }
 
@@ -154,7 +154,7 @@ fn serve_records(
 
 /// Restarts each process that exits within `slot_count` slots, as a service manager does, and returns
 /// their sorted hosts.
-async fn restart_exited(cluster: &mut Cluster, slot_count: Slot) -> Vec<HostIndex> {
+pub async fn restart_exited(cluster: &mut Cluster, slot_count: Slot) -> Vec<HostIndex> {
     let mut hosts = Vec::new();
     for _ in 0..slot_count {
         cluster.wait_slots(1).await;
@@ -171,7 +171,7 @@ async fn restart_exited(cluster: &mut Cluster, slot_count: Slot) -> Vec<HostInde
     hosts
 }
 
-fn has_true_records(cluster: &Cluster, host: HostIndex) -> bool {
+pub fn has_true_records(cluster: &Cluster, host: HostIndex) -> bool {
     get_schedule(cluster, host).get_records(0, 99) == cluster.schedule.get_records(0, 99)
 }
 
@@ -466,7 +466,7 @@ fn validator_without_a_head_replaces_a_record_that_the_ledger_contradicts() {
 /// Each side may have signed by its record, so the operator chooses, as the changelog says.
 #[test]
 fn split_from_before_the_first_block_becomes_final_only_once_a_quorum_agrees() {
-    for (validator_count, dropped_count) in [(6, 2), (6, 3), (9, 4)] {
+    for (validator_count, dropped_count) in [(6, 2), (6, 3), (9, 3), (9, 4)] {
         run_with(build_config(validator_count), async |cluster| {
             append_signed(&cluster.schedule, 100, |_| {});
             for host in cluster.list_hosts() {
