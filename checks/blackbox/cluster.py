@@ -243,12 +243,16 @@ class Cluster:
             raise RuntimeError(f"coreguard {' '.join(arguments)} failed: {call.log}")
         return call.result
 
-    def run_client_command(self, *arguments: str, kill_after_secs: float | None = None) -> Call:
-        return self.run_command([*arguments, *self.network_options], kill_after_secs)
+    def run_client_command(
+        self, *arguments: str, kill_after_secs: float | None = None, binary: Path | None = None
+    ) -> Call:
+        return self.run_command([*arguments, *self.network_options], kill_after_secs, binary)
 
-    def run_command(self, arguments: list[str], kill_after_secs: float | None = None) -> Call:
+    def run_command(
+        self, arguments: list[str], kill_after_secs: float | None = None, binary: Path | None = None
+    ) -> Call:
         return self.run_program(
-            [*self.command_prefix, self.binary], [*arguments, "--json"], kill_after_secs
+            [*self.command_prefix, binary or self.binary], [*arguments, "--json"], kill_after_secs
         )
 
     def run_program(

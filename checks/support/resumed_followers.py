@@ -52,33 +52,40 @@ def check_followers(followers):
     assert not ended, f"the followers that ended: {ended}"
 
 
-@contextmanager
-def invent_report(cluster, anchor_slot):
-    """Stops validator 4, and makes validator 5 list a false report and claim its shard.
-
-    That halts the ledger. Afterwards both return, and `anchor_slot` expires."""
-
-    async def send_listing(liar, _stream, request):
-        start, end = (int.from_bytes(request[i : i + 4], "little") for i in (0, 4))
-        # Validators ask for all cores, and get the truth.
-        if request[8] == 0:
-            return await liar.forward_request(208, request)
-        slot = anchor_slot if start <= anchor_slot < end else start
-        return [b"\1" + encode_list([encode_int(slot, 4) + INVENTED_HASH])]
-
-    async def claim_shards(_liar, _stream, request):
-        return [encode_list([b"\1"] * (len(request) // 36))]
-
+def wait_for_expiry(cluster, anchor_slot):
     def has_expired():
         result = cluster.run_client(
             "follow", "--core", 0, "--from-slot", anchor_slot, timeout_secs=3
         )
         return "retention starts at" in result.stderr
 
-    cluster.nodes[4].stop()
-    with run_liar(cluster, cluster.nodes[5], {208: send_listing, 232: claim_shards}) as liar:
-        yield
-        require(liar.request_counts[208], "no follower has read the invented list")
-    cluster.start_nodes(cluster.nodes[4:])
     require_within(has_expired, 120, f"slot {anchor_slot} has expired")
-    cluster.sleep_slots(10)
+
+
+@contextmanager
+def invent_report(cluster, anchor_slot):
+    """Stops validator 4, and makes validator 5 list a false report and claim its shard.
+
+    That halts the ledger. Afterwards validator 4 returns, and `anchor_slot` expires while validator
+    5 still lies."""
+    client_requests = []
+
+    async def send_listing(liar, _stream, request):
+        start, end = (int.from_bytes(request[i : i + 4], "little") for i in (0, 4))
+        # Validators ask for all cores, and get the truth.
+        if request[8] == 0:
+            return await liar.forward_request(208, request)
+        client_requests.append(request)
+        slot = anchor_slot if start <= anchor_slot < end else start
+        return [b"\1" + encode_list([encode_int(slot, 4) + INVENTED_HASH])]
+
+    async def claim_shards(_liar, _stream, request):
+        return [encode_list([b"\1"] * (len(request) // 36))]
+
+    cluster.nodes[4].stop()
+    with run_liar(cluster, cluster.nodes[5], {208: send_listing, 232: claim_shards}):
+        yield
+        require(client_requests, "no follower has read the invented list")
+        cluster.start_nodes(cluster.nodes[4:5])
+        wait_for_expiry(cluster, anchor_slot)
+        cluster.sleep_slots(10)

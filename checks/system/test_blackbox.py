@@ -43,5 +43,7 @@ def test_gateway_with_an_independent_client():
     assert run_python("alt_da.py", BINARY) == 0
 
 
-def test_example_rollup():
-    assert run_python("ledger.py", BINARY.parent, "--seed", SEED) == 0
+@pytest.mark.parametrize("sequencer_count", ["1", "2"])
+def test_example_rollup(sequencer_count):
+    options = ["--seed", SEED, "--sequencers", sequencer_count]
+    assert run_python("ledger.py", BINARY.parent, *options) == 0

@@ -1,12 +1,13 @@
 """A follower stops while certified packages wait in its cursor for their quorum. Followers resume
-from that cursor 35 slots before the packages expire. During their first polls, all validators
-are killed, and restart after that expiry. Each follower must then have printed the packages or
-fail. The followers start in turn, so that the outage interrupts each at another request. In the
-control the validators are killed before the followers start.
+from that cursor 35 slots before the packages expire. During their first polls, they are paused
+until that expiry, so their requests fail. Each follower must then have printed the packages or
+fail. The followers start in turn, so that the pause interrupts each at another request. In the
+control they are not paused.
 """
 
 import dataclasses
 import json
+import signal
 import time
 
 from coreguard_7ca1b54f import Cursor
@@ -14,6 +15,7 @@ from coreguard_7ca1b54f.report import Position
 
 from support import BINARY, IS_CONTROL
 from support.delay_proxies import DelayProxies
+from support.resumed_followers import wait_for_expiry
 
 RETENTION_SLOTS = 80
 WINDOW_SLOTS = 8
@@ -59,17 +61,14 @@ def test_failed_lookup_skips_waiting_package(cluster):
     cursor = create_waiting_cursor(cluster, fields)
     cluster.sleep_until(expiry_slot - 32)
 
-    def stop_validators():
-        for node in cluster.nodes:
-            node.stop()
-
-    if IS_CONTROL:
-        stop_validators()
     followers = start_followers(cluster, "second", cursor, 0.1)
-    stop_validators()
+    for process, _, _ in [] if IS_CONTROL else followers:
+        process.send_signal(signal.SIGSTOP)
     cluster.sleep_until(expiry_slot + 1)
     proxies.delay_secs = {}
-    cluster.start_nodes(cluster.nodes)
+    wait_for_expiry(cluster, fields["anchor_slot"])
+    for process, _, _ in followers:
+        process.send_signal(signal.SIGCONT)
     cluster.sleep_slots(2)
     later_hash = cluster.submit_file(cluster.create_file(1_000)).fields["package_hash"]
     cluster.sleep_slots(8)

@@ -107,6 +107,29 @@ fn package_that_expires_while_pending_is_an_error() {
 }
 
 #[test]
+fn certified_package_whose_lookups_fail_until_it_expires_is_an_error() {
+    run_with(create_config(200), async |cluster| {
+        let package = create_pending_package(cluster).await;
+        let mut follower = start_follower(cluster);
+        assert_eq!(collect_hashes(cluster, &mut follower, 5).await, []);
+        end_faults(cluster);
+        cluster.wait_slots(40).await;
+        assert_eq!(list_packages(cluster).await, [(package.hash(), Some(true))]);
+
+        for host in &cluster.hosts {
+            host.behavior.lock().rewrite = Some(Box::new(|context, message| {
+                let is_lookup = context.kind == kind::FIND_GUARANTEES && !context.is_initiator;
+                Some(if is_lookup { vec![u8::MAX].into() } else { message })
+            }));
+        }
+        let mut follower = resume_from(cluster, follower.cursor());
+        assert_eq!(collect_hashes(cluster, &mut follower, 20).await, []);
+        expect_expiry(cluster, follower, 200).await;
+        assert!(get_retained_start(cluster, 0) > package.signed.anchor_slot);
+    });
+}
+
+#[test]
 fn package_that_is_certified_and_expires_during_a_pause_is_an_error() {
     run_with(create_config(200), async |cluster| {
         let package = create_pending_package(cluster).await;

@@ -335,7 +335,7 @@ fn report_that_all_store_and_only_half_hold_is_not_confirmed() {
         let client = cluster.create_client();
         let key = GuaranteeKey::Report(package.report.hash());
         let results = client.check_certified(&[client.find_guarantee(key).await.unwrap()]).await;
-        assert_ne!(results.unwrap(), [Some(true)]);
+        assert_eq!(results.unwrap(), [None]);
     });
 }
 

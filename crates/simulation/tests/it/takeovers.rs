@@ -14,7 +14,7 @@ use coreguard_protocol::{
 use coreguard_simulation::{
     Cluster, ClusterConfig, FaultyPeer, Forgery, HostIndex, RepeatedKey, Route, TestPackage,
 };
-use coreguard_store::{Fault, FaultKind, FileSystem};
+use coreguard_store::{Fault, FaultKind};
 
 use crate::{
     follow::collect_hashes,
@@ -256,15 +256,10 @@ fn copied_declaration_of_a_lost_key_does_not_cover_a_later_predecessor() {
     });
 }
 
-/// Stops `host`, and removes the state files that 5c6e8ca does not write.
+/// Stops `host`, and removes the files that no earlier release writes.
 fn remove_new_state_files(cluster: &mut Cluster, host: HostIndex) {
-    let disk = cluster.get_host(host).disk.snapshot();
-    for (path, _) in disk.list_files() {
-        if path.ends_with("checkpoint") || path.ends_with("ledger-inherited") {
-            disk.remove(&path).unwrap();
-        }
-    }
-    cluster.replace_disk(host, disk);
+    let prefixes = ["ledger/", "state/custody-cursor", "state/indexed-events", "state/ledger-"];
+    remove_files(cluster, host, &prefixes);
 }
 
 async fn restart_as_upgrade(cluster: &mut Cluster, host: HostIndex) {
