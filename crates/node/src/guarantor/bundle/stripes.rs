@@ -177,7 +177,9 @@ impl<'a> StripedFetch<'a> {
         });
         let lag = async {
             wait_until_due().await;
-            sleep_until(self.start + self.get_download_delay() + self.get_max_lag()).await;
+            // The importer's chunks arrive in any order, so the first one may end its download.
+            let max_lag = self.get_max_lag().max(self.get_transfer_time(ids.len()));
+            sleep_until(self.start + self.get_download_delay() + max_lag).await;
             if self.list_missing(first_ids).is_empty() {
                 self.wait_until_lagging(round_trip).await;
             }
