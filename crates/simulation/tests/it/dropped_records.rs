@@ -127,6 +127,7 @@ async fn repair_split_with(
         (0..dropped_count)
             .for_each(|host| remove_files(cluster, host, &["ledger/", "logs/schedule"]));
         cluster.restart(0..dropped_count).await;
+        cluster.publish_schedule().await;
     }
     restart_exited(cluster, 30).await;
     assert!(cluster.list_hosts().all(|host| has_true_records(cluster, host)));

@@ -2,10 +2,18 @@
 
 #![allow(clippy::unwrap_used, reason = "a panic fails the test")]
 
-use std::{slice::from_ref, sync::Arc, time::Duration};
+use std::{
+    slice::from_ref,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use coreguard_client::{Cursor, PackageFilter};
 use coreguard_coding::EncodedPackage;
+use coreguard_ledger::{Entry, Inherited};
 use coreguard_network::simulation::Link;
 use coreguard_protocol::{
     ChainView, Slot, codec,
@@ -13,6 +21,7 @@ use coreguard_protocol::{
 };
 use coreguard_simulation::{
     Cluster, ClusterConfig, FaultyPeer, Forgery, HostIndex, RepeatedKey, Route, TestPackage,
+    get_peer,
 };
 use coreguard_store::{Fault, FaultKind};
 
@@ -229,6 +238,40 @@ fn predecessor_that_withholds_its_undecided_entries_does_not_disable_its_success
         tokio::time::sleep(Duration::from_secs(60)).await;
         assert!(is_assured_by(cluster, successor, &package).await);
         assert!(is_complete(cluster));
+    });
+}
+
+#[test]
+fn predecessor_that_invents_undecided_entries_does_not_disable_its_successor() {
+    run_with(create_config(), async |cluster| {
+        let package = certify_small(cluster, 0).await;
+        let successor = replace_validators(cluster, &[2]).await[0];
+        cluster.restart([successor]).await;
+        let invent_entry = |index: u32| Entry {
+            anchor_slot: EPOCH_SLOTS - 1 - index % 8,
+            report_hash: [index as u8; 32],
+            ..Entry::default()
+        };
+        let reply = codec::encode(&Inherited::from_iter((0..200).map(invent_entry)));
+        let (has_lied, id) = (Arc::new(AtomicBool::new(false)), get_peer(successor).id);
+        let flag = has_lied.clone();
+        cluster.get_host(2).behavior.lock().rewrite = Some(Box::new(move |context, message| {
+            let is_inherited = (context.kind, context.is_initiator) == (kind::LEDGER, false)
+                && context.peer == id
+                && codec::decode::<Inherited>(&message).is_ok();
+            flag.fetch_or(is_inherited, Relaxed);
+            Some(if is_inherited { reply.clone() } else { message })
+        }));
+        cluster.wait_for_slot(EPOCH_SLOTS + 2).await;
+        // The quorum now needs the successor.
+        cluster.kill([4]);
+        cluster.wait_slots(40).await;
+        assert!(has_lied.load(Relaxed), "the successor has not asked its predecessor");
+        assert!(is_assured_by(cluster, successor, &package).await);
+        let status = cluster.get_host(successor).get_status().unwrap();
+        assert!(status.custody.is_complete_before(EPOCH_SLOTS), "{:?}", status.custody);
+        assert_eq!(status.ledger.pending_count, 0);
+        certify_small(cluster, 0).await;
     });
 }
 
