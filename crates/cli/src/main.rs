@@ -72,7 +72,7 @@ enum Command {
     List(list::Args),
     /// Print each certified package of some cores once, past and then live
     Follow(follow::Args),
-    /// Serve the OP Stack's alt-DA protocol over HTTP
+    /// Serve the OP Stack's alt-DA protocol and Nitro's DA provider over HTTP
     Gateway(commands::gateway::Args),
     /// Collect a fresh receipt from the assurers
     Receipt(receipt::Args),

@@ -13,6 +13,7 @@ pub enum Argument<'a> {
     Words(&'a [Word]),
 }
 
+/// Returns the Keccak-256 hash of `bytes`.
 pub fn hash_keccak(bytes: &[u8]) -> Word {
     Keccak256::digest(bytes).into()
 }

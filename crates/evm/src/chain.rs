@@ -56,6 +56,15 @@ impl Chain {
         parse_quantity(&self.send_request(method, params).await?).ok_or(Error::Reply(method))
     }
 
+    /// Returns the time since the Unix epoch of the block `number`, or `None` if the node lacks it.
+    pub async fn fetch_block_time(&self, number: u64) -> Result<Option<Duration>, Error> {
+        const METHOD: &str = "eth_getBlockByNumber";
+        let block =
+            self.send_request(METHOD, &[format!("{number:#x}").into(), false.into()]).await?;
+        let time = parse_quantity(&block["timestamp"]).map(Duration::from_secs);
+        if time.is_none() && !block.is_null() { Err(Error::Reply(METHOD)) } else { Ok(time) }
+    }
+
     /// Returns the output of a call on the latest block.
     pub async fn call_contract(&self, to: Address, input: &[u8]) -> Result<Vec<u8>, Error> {
         let call = json!({"to": to.to_string(), "data": encode_hex(input)});

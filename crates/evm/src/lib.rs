@@ -7,6 +7,7 @@ mod chain;
 mod error;
 mod verifier;
 
+pub use abi::hash_keccak;
 pub use account::{Account, Address};
 pub use chain::{Chain, Receipt};
 pub use error::Error;

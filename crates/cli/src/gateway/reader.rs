@@ -1,47 +1,163 @@
-//! Reads an input by its commitment. A rollup's node can halt on "not found", so that needs proof.
+//! Decides what a commitment means. Every gateway that reaches a verdict reaches the same one.
+//!
+//! An event of the ledger never changes, so it either has certified the commitment's package or never
+//! will. Everything else, an expiry too, is an error on which a rollup's node must not proceed.
+
+use std::{ops::Range, time::Duration};
 
 use bytes::Bytes;
-use coreguard_client::{Client, Error, compute_file_root};
-use coreguard_protocol::messages::GuaranteeKey;
-use coreguard_recovery::Error::{Expired, SegmentIndexOutOfRange};
-use coreguard_runtime::{Pool, run_blocking};
-use futures::FutureExt;
+use coreguard_client::Client;
+use coreguard_ledger::{CoreEvents, Entry, EventKind};
+use coreguard_protocol::{SEGMENT_LEN, Slot, messages::GuaranteeKey};
+use coreguard_recovery::Source;
+use hyper::StatusCode;
+use tokio::time::timeout;
 
-use super::commitment::Commitment;
+use super::{
+    Failure,
+    commitment::{CertifiedCommitment, Commitment, ParseError},
+    content_reader,
+};
 
-/// Returns an input only if it is certified, since the rollup's other nodes must be able to read it
-/// too. Returns `None` only if the network retains no input that has `commitment`.
-pub async fn fetch_input(client: &Client, commitment: Commitment) -> Result<Option<Bytes>, Error> {
-    let key = GuaranteeKey::SegmentsRoot(commitment.segments_root);
-    let (input, certification) = tokio::join!(
-        fetch_guaranteed_input(client, key, commitment).boxed(),
-        client.find_certified_guarantee(key).boxed()
-    );
-    input?.map(|input| certification.map(|_| input)).transpose()
+/// The validator that answers may be behind the one that has answered the put.
+const MAX_AWAITED_HEAD_COUNT: usize = 3;
+const HEAD_TIMEOUT: Duration = Duration::from_secs(5);
+/// An L1 block can include a transaction that was sent after its timestamp.
+const INCLUSION_MARGIN: Duration = Duration::from_secs(60);
+
+/// The time since the Unix epoch at which the L1 included a commitment, if the strict rules apply
+/// to it. They leave a batcher no commitment that stalls its chain.
+pub type StrictTime = Option<Duration>;
+
+pub fn parse_commitment(
+    client: &Client,
+    bytes: &[u8],
+    strict_time: StrictTime,
+) -> Result<Commitment, Failure> {
+    match (Commitment::from_bytes(bytes, client.network()), strict_time) {
+        (Ok(Commitment::Content(_)), Some(_)) => Err(Failure::from_invalid_commitment(
+            "the commitment has version 0, but was included after --strict-from",
+        )),
+        (Ok(commitment), _) => Ok(commitment),
+        (Err(ParseError::Unsupported(message)), None) => Err(Failure::from_bad_request(message)),
+        (Err(ParseError::Unsupported(message) | ParseError::Invalid(message)), _) => {
+            Err(Failure::from_invalid_commitment(message))
+        }
+    }
 }
 
-async fn fetch_guaranteed_input(
+/// Returns the bytes at `range` of the input, which must be within it and not empty.
+pub async fn fetch_input(
     client: &Client,
-    key: GuaranteeKey,
     commitment: Commitment,
-) -> Result<Option<Bytes>, Error> {
-    let indices = Vec::from_iter(0..commitment.count_segments());
-    match client.fetch_segments_by_key(key, &indices).await {
-        Ok(segments) => {
-            let input = segments.slice(..commitment.input_len as usize);
-            let is_committed = move |input: &Bytes| {
-                // The hash alone would also match a prefix of the root's input.
-                blake3::hash(input) == commitment.input_hash
-                    && compute_file_root(input) == Some(commitment.segments_root)
-            };
-            Ok(run_blocking(Pool::Short, move || Some(input).filter(is_committed)).await)
+    range: Range<usize>,
+    strict_time: StrictTime,
+) -> Result<Bytes, Failure> {
+    let commitment = match commitment {
+        Commitment::Certified(commitment) => commitment,
+        Commitment::Content(commitment) => {
+            let input = content_reader::fetch_input(client, commitment).await;
+            let input = input.map_err(Failure::from_outage)?.map(|input| input.slice(range));
+            let message = "no input has this commitment, or its retention has ended";
+            return input.ok_or_else(|| Failure::new(StatusCode::NOT_FOUND, message));
         }
-        Err(Error::NotFound(_) | Error::Recovery(Expired { .. })) => {
-            client.confirm_absence(key).await.map(|()| None)
-        }
-        Err(error @ Error::Recovery(SegmentIndexOutOfRange { index, .. })) => {
-            if client.is_beyond_exports(key, index).await? { Ok(None) } else { Err(error) }
-        }
-        Err(error) => Err(error),
+    };
+    let entry = find_entry(client, commitment, strict_time).await?;
+    let convert_error = |error| match client.get_ledger_head() {
+        Some(head) if entry.anchor_slot < head.retained_start => describe_expiry(),
+        _ => Failure::from_outage(error),
+    };
+    let key = GuaranteeKey::Report(entry.report_hash.into());
+    let guarantee = client.find_guarantee(key).await.map_err(convert_error)?;
+    let (offset, export_count) = (commitment.offset as usize, guarantee.export_count());
+    if offset + commitment.input_len as usize > usize::from(export_count) * SEGMENT_LEN {
+        return Err(Failure::from_invalid_commitment(format_args!(
+            "the input ends beyond the package's {export_count} segments"
+        )));
     }
+    let (start, end) = (offset + range.start, offset + range.end);
+    let indices = Vec::from_iter((start / SEGMENT_LEN) as u16..end.div_ceil(SEGMENT_LEN) as u16);
+    let segments = client.fetch_segments(&guarantee, &indices, Source::Any).await;
+    Ok(segments.map_err(convert_error)?.slice(start % SEGMENT_LEN..).slice(..range.len()))
+}
+
+/// Returns the certified and retained entry that `commitment` names.
+pub async fn find_entry(
+    client: &Client,
+    commitment: CertifiedCommitment,
+    strict_time: StrictTime,
+) -> Result<Entry, Failure> {
+    let CertifiedCommitment { core, event_index, .. } = commitment;
+    let mut awaited_count = 0;
+    loop {
+        let events = client.fetch_events(core, event_index..event_index.saturating_add(1)).await;
+        let events = events.map_err(Failure::from_outage)?;
+        if let Some(entry) = judge_events(client, commitment, &events, strict_time)? {
+            return Ok(entry);
+        }
+        let next_head = client.wait_for_ledger_head(events.header.get_position());
+        if awaited_count == MAX_AWAITED_HEAD_COUNT
+            || timeout(HEAD_TIMEOUT, next_head).await.is_err()
+        {
+            return Err(Failure::from_outage(format_args!(
+                "the commitment names event {event_index} of core {core}, which has only {} so far",
+                events.summary.event_count
+            )));
+        }
+        awaited_count += 1;
+    }
+}
+
+/// Returns `None` if the commitment's event may still appear. `events` must start with that event,
+/// be empty if the head lacks it, or start with a later one that is past retention.
+fn judge_events(
+    client: &Client,
+    commitment: CertifiedCommitment,
+    CoreEvents { header, range, .. }: &CoreEvents,
+    strict_time: StrictTime,
+) -> Result<Option<Entry>, Failure> {
+    let parameters = client.parameters();
+    let check_time = |min_time_ms| match strict_time {
+        Some(time)
+            if Duration::from_millis(min_time_ms) > time.saturating_add(INCLUSION_MARGIN) =>
+        {
+            Err(Failure::from_invalid_commitment(
+                "the package was not certified before its inclusion",
+            ))
+        }
+        _ => Ok(()),
+    };
+    let check_age = |max_anchor_slot: Slot| match strict_time {
+        Some(time)
+            if parameters.get_slot(time).saturating_sub(max_anchor_slot)
+                > parameters.retention_slots / 2 =>
+        {
+            Err(Failure::from_invalid_commitment(
+                "half of the package's retention had passed at its inclusion",
+            ))
+        }
+        _ => Ok(()),
+    };
+    let Some(event) = range.events.first() else {
+        return check_time(header.time_ms).map(|()| None);
+    };
+    if range.get_indices().start != commitment.event_index {
+        return check_age(event.get_slot(parameters)).and(Err(describe_expiry()));
+    }
+    if event.kind != EventKind::Certified || event.entry.segments_root != commitment.segments_root.0
+    {
+        return Err(Failure::from_invalid_commitment(
+            "the commitment's event has certified no package with its segments root",
+        ));
+    }
+    check_time(event.time_ms)?;
+    check_age(event.entry.anchor_slot)?;
+    if event.entry.anchor_slot < header.retained_start {
+        return Err(describe_expiry());
+    }
+    Ok(Some(event.entry))
+}
+
+fn describe_expiry() -> Failure {
+    Failure::new(StatusCode::NOT_FOUND, "the retention of the commitment's package has ended")
 }

@@ -3,12 +3,17 @@
 #[path = "../../../evm/tests/it/anvil.rs"]
 mod anvil;
 
+use std::time::{Duration, SystemTime};
+
+use coreguard_evm::Chain;
 use rustix::process::Signal;
 use serde_json::Value;
 
 use self::anvil::{ACCOUNT_KEY, Anvil};
 use crate::{
+    gateway_client::{Gateway, WRITER, create_content_commitment, field, replace_field},
     harness::{Process, Workspace, get_text, wait_until},
+    http::get_path,
     operator::{format_config, reserve_address},
 };
 
@@ -118,4 +123,60 @@ fn commands_name_their_invalid_argument() {
     let feed =
         format!("evm feed --network other/network.json {contract} --account-key account.key");
     workspace.assert_failure(&feed, 1, "is for another network");
+}
+
+#[test]
+#[ignore = "needs anvil"]
+fn contract_accepts_the_proof_of_a_commitment() {
+    let (workspace, anvil) = (Workspace::new(), Anvil::start("osaka"));
+    let _devnet = workspace.start_devnet("--slot-ms 1000");
+    workspace.write_file("account.key", ACCOUNT_KEY);
+    let chain = format!("--rpc-url {}", anvil.url);
+    let deployed =
+        workspace.run_json(&format!("evm deploy {NETWORK} {chain} --account-key account.key"));
+    let commitment = Gateway::start(&workspace, WRITER).put_input(b"batch");
+    let reader = Gateway::start(&workspace, "");
+    let get_proof =
+        |commitment| get_path(reader.address, &format!("/proof/0x{}", hex::encode(commitment)));
+    workspace.write_file("proof", get_proof(commitment.clone()).body);
+    let contract = get_text(&deployed, "contract");
+    let report = workspace.run_json(&format!("evm verify {chain} --contract {contract} proof"));
+    assert_eq!(
+        get_text(&report, "segments_root")[2..],
+        hex::encode(&commitment[field::ROOT..field::OFFSET])
+    );
+    get_proof(replace_field(&commitment, field::ROOT, &[0; 4])).assert_status(418, "no package");
+    get_proof(create_content_commitment(&commitment, b"batch")).assert_status(400, "version 0");
+}
+
+#[test]
+#[ignore = "needs anvil"]
+fn strict_gateway_judges_by_the_time_of_the_l1_block() {
+    let (workspace, anvil) = (Workspace::new(), Anvil::start("osaka"));
+    let _devnet = workspace.start_devnet("--slot-ms 1000 --retention-slots 10000");
+    let commitment = Gateway::start(&workspace, WRITER).put_input(b"batch");
+    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap();
+    // Blocks 1 and 2 are before and after --strict-from, and in block 3 the package is too old.
+    let (chain, runtime) =
+        (Chain::new(&anvil.url).unwrap(), tokio::runtime::Runtime::new().unwrap());
+    for delay_secs in [10, 30, 5_100] {
+        let time = now + Duration::from_secs(delay_secs);
+        runtime.block_on(chain.send_request("evm_mine", &[time.as_secs().into()])).unwrap();
+    }
+    let options = format!("--strict-from {} --l1-rpc-url {}", now.as_secs() + 20, anvil.url);
+    let gateway = Gateway::start(&workspace, &options);
+    let send_get = |commitment: &[u8], number: u64| {
+        let path = format!("/get/0x{}?l1_inclusion_block_number={number}", hex::encode(commitment));
+        get_path(gateway.address, &path)
+    };
+    let content = create_content_commitment(&commitment, b"batch");
+    send_get(&content, 1).assert_status(200, "batch");
+    send_get(&content, 2).assert_status(418, "version 0");
+    send_get(&commitment, 2).assert_status(200, "batch");
+    send_get(&commitment, 3).assert_status(418, "retention had passed");
+    send_get(&commitment, 4).assert_status(503, "no block 4");
+    send_get(&commitment, 0).assert_status(400, "above 0");
+    gateway.send_get(&commitment).assert_status(400, "l1_inclusion_block_number");
+    drop(anvil);
+    send_get(&commitment, 2).assert_status(503, "eth_getBlockByNumber");
 }

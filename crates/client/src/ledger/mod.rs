@@ -5,10 +5,12 @@
 //! | `head` | Decides which headers to trust, and keeps the latest |
 //! | `request` | Asks one validator after another until a reply verifies |
 //! | `events` | Ranges of events, the events of anchor slots, and the verdict on a package |
+//! | `certification` | The wait for one entry's certification |
 //! | `follower`, `merge`, `cursor` | The final order |
 //! | `proof` | Finality proofs |
 //! | `evm` | Heads, voters and proofs for a contract |
 
+mod certification;
 mod cursor;
 mod events;
 mod evm;
