@@ -27,7 +27,7 @@ use crate::{
     builders::BuilderCache,
     certification::CertifiedReports,
     read_retries::ReadRetries,
-    submit::{GroupMonitor, RecentFailures, RecentGuarantees, RunningPackages},
+    submit::{AggregatorSearch, GroupMonitor, RecentFailures, RecentGuarantees, RunningPackages},
 };
 
 /// The limit on one small request, including its handshake.
@@ -98,6 +98,7 @@ pub struct Client {
     pub(crate) outdated_guarantors: Arc<RecentFailures>,
     pub(crate) running_packages: Arc<RunningPackages>,
     pub(crate) recent_guarantees: Arc<RecentGuarantees>,
+    pub(crate) aggregator_search: Arc<AggregatorSearch>,
     pub(crate) group_monitor: Arc<GroupMonitor>,
     pub(crate) builders: Arc<BuilderCache>,
     pub(crate) read_retries: Arc<ReadRetries>,
@@ -171,6 +172,7 @@ impl Client {
             outdated_guarantors: Arc::default(),
             running_packages: Arc::default(),
             recent_guarantees: Arc::default(),
+            aggregator_search: Arc::default(),
             group_monitor: Arc::default(),
             builders: Arc::default(),
             read_retries: Arc::default(),

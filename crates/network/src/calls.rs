@@ -12,7 +12,7 @@ use tokio::time::{Instant, Sleep, sleep_until};
 
 use crate::{
     PeerId, TrafficClass,
-    batch::MAX_REQUEST_LEN,
+    batch::{MAX_REPLY_LEN, MAX_REQUEST_LEN},
     engine::{AcceptedCall, CallSetKey, EngineHandle, Responder},
     interceptor::{Interception, Interceptor},
     stream::PREFIX_LEN,
@@ -68,12 +68,17 @@ impl CallSet {
     /// a connected validator with calls, or because the uplink is congested.
     #[must_use]
     pub fn send(&self, tag: u16, peer: &PeerId, class: TrafficClass, messages: &[Bytes]) -> bool {
-        self.try_send(tag, peer, class, messages).is_some()
+        self.try_send(Some(tag), peer, class, messages).is_some()
+    }
+
+    /// As [`Self::send`], for a request that has no reply and may be lost.
+    pub fn notify(&self, peer: &PeerId, class: TrafficClass, messages: &[Bytes]) {
+        self.try_send(None, peer, class, messages);
     }
 
     fn try_send(
         &self,
-        tag: u16,
+        tag: Option<u16>,
         peer: &PeerId,
         class: TrafficClass,
         messages: &[Bytes],
@@ -148,13 +153,14 @@ impl IncomingCall {
         rest.is_empty().then_some(messages)
     }
 
-    /// Sends `message`, unless it exceeds about 1,100 bytes.
-    pub fn reply(mut self, message: Bytes) {
+    /// Sends `message`, unless it exceeds about 1,100 bytes. Returns whether it was queued.
+    pub fn reply(mut self, message: Bytes) -> bool {
         let message = match &self.interception {
             Some(interception) => interception.intercept(0, message),
             None => Some(message),
         };
-        self.answer = message.map(Ok);
+        self.answer = message.filter(|message| message.len() <= MAX_REPLY_LEN).map(Ok);
+        self.answer.is_some()
     }
 
     /// Tells the caller `code`.

@@ -307,6 +307,7 @@ impl Node {
             ledger,
             signer,
             assurer,
+            aggregator: Arc::default(),
             schedule,
             floor_keeper,
             retirement,

@@ -15,7 +15,7 @@ use crate::{
     addresses::Addresses,
     chain::{Chain, FloorKeeper, ScheduleFollower},
     custody::{Custody, Retirement, Synchronizer},
-    distribution::Assurer,
+    distribution::{Aggregator, Assurer, CallServer},
     guarantor::Guarantor,
     ledger::Ledger,
     reads::Reads,
@@ -59,6 +59,7 @@ pub struct Server {
     pub signer: Arc<Signer>,
     pub guarantor: Arc<Guarantor>,
     pub assurer: Arc<Assurer>,
+    pub aggregator: Arc<Aggregator>,
     pub relay: Arc<Relay>,
     pub reads: Reads,
     pub repair: Arc<Repair>,
@@ -74,7 +75,9 @@ pub struct Server {
 impl Server {
     /// Serves streams until the endpoint closes. The endpoint bounds their number.
     pub async fn serve(self: Arc<Self>, endpoint: Endpoint, supervisor: Supervisor) {
-        supervisor.spawn("pushed shards", self.assurer.clone().serve_calls(endpoint.clone()));
+        let (chain, assurer) = (self.chain.clone(), self.assurer.clone());
+        let calls = CallServer::new(chain, endpoint.clone(), assurer, self.aggregator.clone());
+        supervisor.spawn("calls", calls.serve());
         while let Some(incoming) = endpoint.accept().await {
             let (server, mut request) = (self.clone(), Request::new(incoming));
             supervisor.spawn("stream handler", async move {
@@ -154,6 +157,9 @@ impl Server {
             }
             kind::SUBMIT_DIRECT => (Anyone, guarantor.handle_direct_submission(request).boxed()),
             kind::WATCH_PACKAGE => (Anyone, guarantor.handle_watch(request).boxed()),
+            kind::AGGREGATE_ASSURANCES => {
+                (Anyone, self.aggregator.handle_subscription(&self.chain, request).boxed())
+            }
             kind::SHARE_BUNDLE => (Validators, guarantor.handle_bundle_share(request).boxed()),
             kind::SHARE_PACKAGE => (Validators, guarantor.handle_package_share(request).boxed()),
             kind::FORWARD_SHARE => (Validators, guarantor.handle_forwarded_share(request).boxed()),

@@ -43,7 +43,7 @@ pub(super) enum Route {
     /// its bundle.
     RepeatedLead,
     /// Each guarantor gets its own copy (CE 252). This one shares its copy with those in `share_requests`.
-    Direct { share_requests: mpsc::UnboundedReceiver<ValIndex> },
+    Direct { share_requests: mpsc::UnboundedReceiver<ValIndex>, aggregator: Option<ValIndex> },
 }
 
 impl Client {
@@ -106,8 +106,8 @@ impl Client {
         route: Route,
         upload_request: &Notify,
     ) -> coreguard_network::Result<()> {
-        if let Route::Direct { .. } = route {
-            let header = codec::encode(&self.build_direct_header(package));
+        if let Route::Direct { aggregator, .. } = route {
+            let header = codec::encode(&self.build_direct_header(package, aggregator));
             sender.send_all([header, package.encoded.clone()]).await?;
         } else {
             sender.send([&package.core.to_le_bytes()[..], &package.encoded].concat()).await?;
@@ -119,7 +119,7 @@ impl Client {
         for extrinsic in &package.extrinsics {
             sender.write(extrinsic.clone()).await?;
         }
-        if let Route::Direct { mut share_requests } = route {
+        if let Route::Direct { mut share_requests, .. } = route {
             while let Some(receiver) = share_requests.recv().await {
                 sender.send(codec::encode(&receiver)).await?;
             }

@@ -40,6 +40,10 @@ impl RecentGuarantees {
         guarantees.push_back(guarantee.clone());
     }
 
+    pub(super) fn is_empty(&self) -> bool {
+        self.0.lock().is_empty()
+    }
+
     /// Returns the newest guarantees of the packages that `package` imports from, as far as a header has room.
     fn list_parents(&self, package: &SignedPackage) -> Vec<ReportGuarantee> {
         let Ok(package) = Package::decode(&package.encoded) else { return Vec::new() };
@@ -120,7 +124,12 @@ impl Client {
             && get_transfer_time(VALS_PER_CORE * upload_len, send_rate_mbit) <= MAX_UPLOAD_TIME
     }
 
-    pub(super) fn build_direct_header(&self, package: &SignedPackage) -> DirectHeader {
-        DirectHeader { core: package.core, parents: self.recent_guarantees.list_parents(package) }
+    pub(super) fn build_direct_header(
+        &self,
+        package: &SignedPackage,
+        aggregator: Option<ValIndex>,
+    ) -> DirectHeader {
+        let parents = self.recent_guarantees.list_parents(package);
+        DirectHeader { core: package.core, parents, aggregator }
     }
 }

@@ -11,6 +11,7 @@
 //!
 //! `chain` pipelines the blocks of a rollup. `running` tells a child that its parent is in flight.
 
+mod aggregator;
 mod assembly;
 mod attempt;
 mod chain;
@@ -34,6 +35,7 @@ mod watch;
 
 use std::{sync::Arc, time::Duration};
 
+pub(crate) use aggregator::AggregatorSearch;
 pub use chain::{ChainError, ChainJournal, ChainOptions, ChainSubmitter, PendingBlock};
 use coreguard_protocol::{
     Refusal, ValIndex, VerifiedGuarantee,

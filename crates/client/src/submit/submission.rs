@@ -9,7 +9,7 @@ use std::{
 
 use coreguard_network::Error;
 use coreguard_protocol::{
-    CoreIndex, Public, Reason, Refusal, Slot, ValIndex, VerifiedReceipt,
+    CoreIndex, Public, Reason, Refusal, Slot, ValIndex, VerifiedGuarantee, VerifiedReceipt,
     messages::{Progress, Stage},
 };
 use futures::{
@@ -64,6 +64,9 @@ pub(super) struct Submission<'a> {
     attempts: FuturesUnordered<BoxFuture<'a, AttemptOutcome>>,
     abort_handles: BTreeMap<Public, AbortHandle>,
     direct_attempts: DirectAttempts,
+    aggregator: Option<ValIndex>,
+    /// The latest guarantee, for which the aggregator's assurances are verified.
+    guarantee: watch::Sender<Option<VerifiedGuarantee>>,
     update_sender: mpsc::Sender<(Public, Update)>,
     update_receiver: mpsc::Receiver<(Public, Update)>,
 }
@@ -92,6 +95,8 @@ impl<'a> Submission<'a> {
             attempts: FuturesUnordered::new(),
             abort_handles: BTreeMap::new(),
             direct_attempts: DirectAttempts::default(),
+            aggregator: None,
+            guarantee: watch::Sender::new(None),
             update_sender,
             update_receiver,
         }
@@ -149,6 +154,16 @@ impl<'a> Submission<'a> {
         let mut nearest_round_trip =
             client.measure_nearest_round_trip(group[1..].into()).boxed().fuse();
         let mut active_core = self.observer.watch_active_core();
+        let (package_hash, observer) = (self.package.hash(), self.observer);
+        let aggregator = (client.is_short_upload(self.package.upload_len()))
+            .then(|| client.select_aggregator(package_hash, &group))
+            .flatten();
+        self.aggregator = aggregator.as_ref().map(|aggregator| aggregator.index);
+        let guarantees = self.guarantee.subscribe();
+        let aggregation = async move {
+            client.receive_aggregated(aggregator?, package_hash, guarantees, observer).await
+        };
+        let mut aggregation = aggregation.boxed().fuse();
         self.set_group(group);
         let mut next_group = pin!(client.wait_for_next_group(core, slot));
         let mut window_end = pin!(client.wait_for_slot(window.end).fuse());
@@ -173,6 +188,7 @@ impl<'a> Submission<'a> {
                     }
                 }
                 Some((key, update)) = self.update_receiver.recv() => self.handle_update(key, update),
+                Some(receipt) = &mut aggregation => return Ok(Ending::Certified(receipt)),
                 Some(round_trip_time) = &mut nearest_round_trip => {
                     self.failover.set_nearest_round_trip(start_time, round_trip_time);
                 }
@@ -214,7 +230,10 @@ impl<'a> Submission<'a> {
                 Action::StartDirect(key) => {
                     let share_requests =
                         self.direct_attempts.add_attempt(self.guarantors[&key].index);
-                    self.start_attempt(key, Route::Direct { share_requests });
+                    self.start_attempt(
+                        key,
+                        Route::Direct { share_requests, aggregator: self.aggregator },
+                    );
                 }
                 Action::ReportLate(key, lateness) => {
                     self.direct_attempts.handle_failure(self.guarantors[&key].index);
@@ -303,7 +322,10 @@ impl<'a> Submission<'a> {
                 self.failover.handle_connected(now, key, *round_trip_time);
             }
             Update::Progress(progress) => self.failover.handle_progress(now, key, *progress),
-            Update::Guaranteed(_) => self.failover.handle_guarantee(now, key),
+            Update::Guaranteed(guarantee) => {
+                self.guarantee.send_replace(Some(guarantee.clone()));
+                self.failover.handle_guarantee(now, key);
+            }
             Update::Assured(count) => {
                 let progress = Progress { stage: Stage::Scattering, count: *count as u32 };
                 self.failover.handle_progress(now, key, progress);

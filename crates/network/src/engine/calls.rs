@@ -14,7 +14,7 @@ use slotmap::SlotMap;
 use super::{CallSetKey, ConnectionKey, Engine, Wakers, get_now, sending::Sender, wake};
 use crate::{
     CallOutcome, PeerId, TrafficClass,
-    batch::{Frame, MAX_REPLY_LEN, RequestInfo, SentCall},
+    batch::{Frame, RequestInfo, SentCall},
     scheduler::Position,
 };
 
@@ -53,7 +53,8 @@ struct SetState {
 
 struct QueuedCall {
     connection: ConnectionKey,
-    tag: u16,
+    /// `None` if no reply is expected.
+    tag: Option<u16>,
     info: RequestInfo,
     request: Vec<u8>,
     sent_len: usize,
@@ -126,7 +127,7 @@ impl Engine {
     /// Queues `request`, which is not empty and within the limit. Returns `None` if `connection` has ended.
     pub fn queue_call(
         &mut self,
-        (key, tag): (CallSetKey, u16),
+        (key, tag): (CallSetKey, Option<u16>),
         connection: ConnectionKey,
         (kind, class): (u8, TrafficClass),
         request: Vec<u8>,
@@ -189,9 +190,9 @@ impl Engine {
                 session.write_request((call.info, &call.request), call.sent_len, limits, buffer);
             if call.sent_len < call.request.len() {
                 set.queue.push_front(call);
-            } else if let Some(calls) = &mut session.calls {
+            } else if let Some((calls, tag)) = session.calls.as_mut().zip(call.tag) {
                 let overdue_at = now + calls.get_timeout(connection.path.get_min_rtt());
-                let (id, tag) = (call.info.call_id, call.tag);
+                let id = call.info.call_id;
                 calls.insert_sent(SentCall { id, set: key, tag, sent_at: now, overdue_at });
                 set.timeouts.insert((overdue_at, tag));
                 if set.timeouts.first() == Some(&(overdue_at, tag)) {
@@ -199,8 +200,8 @@ impl Engine {
                 }
             }
             transmit = Some(connection.describe_datagrams(buffer, mtu.into()));
-        } else {
-            set.add_outcome(call.tag, CallOutcome::Overdue);
+        } else if let Some(tag) = call.tag {
+            set.add_outcome(tag, CallOutcome::Overdue);
         }
         if !set.queue.is_empty() {
             self.scheduler.insert(set.class, set.position, Sender::Calls(key));
@@ -285,8 +286,7 @@ impl Engine {
 
     /// Ends an accepted call with a reply or the code of a refusal, or silently.
     pub fn answer_call(&mut self, responder: Responder, answer: Option<Result<Bytes, u64>>) {
-        let is_too_long = |reply: &Bytes| reply.len() > MAX_REPLY_LEN;
-        if let Some(answer) = answer.filter(|answer| !answer.as_ref().is_ok_and(is_too_long)) {
+        if let Some(answer) = answer {
             self.calls.unsent_answers.push_back((responder, answer));
             self.wake_driver();
         } else if let Some(connection) = self.connections.get_mut(responder.connection)

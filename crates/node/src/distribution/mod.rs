@@ -14,7 +14,11 @@
 //! | `shards` | Holds the shards that may still be pushed |
 //! | `collector` | Collects and verifies the assurances |
 //! | `receive` | The assurer's side |
+//! | `call_server` | Receives small shards and assurances without streams |
+//! | `aggregator` | Passes assurances to a nearby builder |
 
+mod aggregator;
+mod call_server;
 mod collector;
 mod deliveries;
 mod early;
@@ -35,6 +39,8 @@ use coreguard_protocol::{Group, ValIndex, messages::EarlyShardHeader};
 use tokio::{sync::watch, time::Instant};
 
 pub use self::{
+    aggregator::Aggregator,
+    call_server::CallServer,
     collector::{Collector, Provenance},
     early::EarlyShards,
     receive::Assurer,
@@ -63,6 +69,8 @@ pub struct ScatterTask<'a, G> {
     pub deadline: Instant,
     pub group_view: watch::Receiver<G>,
     pub collector: &'a Collector,
+    /// The validator near the builder, which assurers also answer.
+    pub aggregator: Option<ValIndex>,
     pub early_pushes: early::EarlyPushes,
 }
 

@@ -7,7 +7,9 @@ use coreguard_coding::{EncodedPackage, Shard};
 use coreguard_network::{CallOutcome, CallSet, Stream, TrafficClass};
 use coreguard_protocol::{
     Assurance, Epoch, PeerDetails, Reason, Refusal, ValIndex, VerifiedGuarantee, codec,
-    messages::{MAX_SMALL_MESSAGE_LEN, MAX_STATUS_LEN, RelayReply, ShardParts, kind},
+    messages::{
+        MAX_SMALL_MESSAGE_LEN, MAX_STATUS_LEN, MIN_AGGREGATOR_GAIN, RelayReply, ShardParts, kind,
+    },
 };
 use coreguard_request::{call, methods::GetNodeStatus};
 use futures::FutureExt;
@@ -40,6 +42,8 @@ pub struct Pusher<'a> {
     collector: &'a Collector,
     guarantee: VerifiedGuarantee,
     encoded_guarantee: Bytes,
+    /// `None` if assurances reach the builder about as soon through this guarantor.
+    encoded_aggregator: Bytes,
     /// The holders at the scatter's start, who get its calls.
     first_holders: Option<Arc<Epoch>>,
     shards: Mutex<OutgoingShards>,
@@ -57,12 +61,22 @@ impl<'a> Pusher<'a> {
         guarantee: VerifiedGuarantee,
         shards: Arc<EncodedPackage>,
         early_pushes: EarlyPushes,
+        aggregator: Option<ValIndex>,
     ) -> Self {
+        let first_holders = distributor.chain.get_assuring_epoch(&guarantee).ok();
+        let is_distant = |&index: &ValIndex| {
+            let holders = first_holders.as_ref().map(|holders| &holders.roster().validators);
+            holders.and_then(|holders| holders.get(usize::from(index))).is_some_and(|holder| {
+                let state = distributor.endpoint.get_peer_state(&holder.to_peer().id);
+                state.is_connected && state.rtt > Some(MIN_AGGREGATOR_GAIN)
+            })
+        };
         Self {
             distributor,
             collector,
             encoded_guarantee: guarantee.encode(),
-            first_holders: distributor.chain.get_assuring_epoch(&guarantee).ok(),
+            encoded_aggregator: codec::encode(&aggregator.filter(is_distant)),
+            first_holders,
             guarantee,
             shards: Mutex::new(OutgoingShards::All(shards)),
             early_pushes: Mutex::new(early_pushes),
@@ -99,8 +113,13 @@ impl<'a> Pusher<'a> {
         };
         let holder = holders.get_validator(validator).to_peer();
         let Shard { bundle_shard, segment_shards, justification } = shard;
-        let messages =
-            [self.encoded_guarantee.clone(), bundle_shard, segment_shards, justification];
+        let messages = [
+            self.encoded_guarantee.clone(),
+            bundle_shard,
+            segment_shards,
+            justification,
+            self.encoded_aggregator.clone(),
+        ];
         !self.early_pushes.lock().contains(&holder)
             && calls.send(push.target_index as u16, &holder.id, class, &messages)
     }

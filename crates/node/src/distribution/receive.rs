@@ -4,17 +4,15 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use coreguard_coding::{HashedBundleShard, Shard};
-use coreguard_network::{Endpoint, IncomingCall};
 use coreguard_protocol::{
     Assurance, ChainView, CoreIndex, MAX_CLOCK_SKEW, Public, Reason, ReportGuarantee,
     WorkReportHash, codec, get_commitment, is_within_limits,
     messages::{
         EarlyShardHeader, MAX_BATCH_LEN, MAX_BATCHED_SHARDS, MAX_GUARANTEE_LEN,
-        MAX_JUSTIFICATION_LEN, MAX_SMALL_MESSAGE_LEN, ShardParts, kind,
+        MAX_JUSTIFICATION_LEN, MAX_SMALL_MESSAGE_LEN, ShardParts,
     },
 };
 use coreguard_runtime::{Pool, get_cpu_count, run_blocking};
-use futures::{StreamExt, stream::FuturesUnordered};
 use tokio::time::timeout;
 
 use crate::{
@@ -108,40 +106,6 @@ impl Assurer {
         request.reply(&assurance).await
     }
 
-    /// Serves CE 204 in calls, until `endpoint` closes. The endpoint bounds their memory.
-    pub async fn serve_calls(self: Arc<Self>, endpoint: Endpoint) {
-        let mut batches = FuturesUnordered::new();
-        loop {
-            tokio::select! {
-                biased;
-                Some(()) = batches.next() => {}
-                calls = endpoint.accept_calls() => match calls {
-                    Some(calls) => batches.push(self.answer_calls(calls)),
-                    None => return,
-                },
-            }
-        }
-    }
-
-    async fn answer_calls(&self, calls: Vec<IncomingCall>) {
-        let (mut valid_calls, mut arrivals) = (Vec::new(), Vec::new());
-        for call in calls {
-            match parse_push(&call) {
-                Ok(arrival) => {
-                    valid_calls.push(call);
-                    arrivals.push(arrival);
-                }
-                Err(RequestError(refusal)) => call.refuse(refusal.to_stream_code()),
-            }
-        }
-        for (call, result) in valid_calls.into_iter().zip(self.assure_all(arrivals).await) {
-            match result {
-                Ok(assurance) => call.reply(codec::encode(&assurance)),
-                Err(RequestError(refusal)) => call.refuse(refusal.to_stream_code()),
-            }
-        }
-    }
-
     /// Serves CE 241. The early bytes exist only in this call, so nothing can serve or store them
     /// before `assure` has verified them.
     pub async fn handle_early_push(&self, request: &mut Request) -> Result<(), RequestError> {
@@ -215,17 +179,6 @@ impl Assurer {
         }
         Ok(outcomes.into_iter().flatten().collect())
     }
-}
-
-/// Decodes the messages of CE 204. Ingest verifies the guarantee and the shard's lengths.
-fn parse_push(call: &IncomingCall) -> Result<Arrival, RequestError> {
-    if call.kind != kind::PUSH_SHARD {
-        return Err(Reason::Unsupported.into());
-    }
-    let [guarantee, bundle_shard, segment_shards, justification] =
-        call.split_messages().ok_or(Reason::Malformed)?;
-    let shard = Shard { bundle_shard, segment_shards, justification };
-    Ok(Arrival::from_unverified(codec::decode(&guarantee)?, Some(shard)))
 }
 
 /// Hashes a long `bundle_shard` while its package is refined, unless that could delay a refine.

@@ -98,7 +98,14 @@ impl Distributor {
             Err(_) => Reachability::default(),
         };
         let (mut reachability, mut next_read) = (Reachability::default(), start);
-        let pusher = Pusher::new(self, collector, guarantee.clone(), shards, task.early_pushes);
+        let pusher = Pusher::new(
+            self,
+            collector,
+            guarantee.clone(),
+            shards,
+            task.early_pushes,
+            task.aggregator,
+        );
         let mut deliveries = Deliveries::new(&self.endpoint, &pusher);
         let mut assurances = collector.subscribe();
         let mut relay_wait = is_relayed.then(|| self.load.relays.start_wait());

@@ -39,6 +39,8 @@ pub struct Job {
     pub deadline: Instant,
     pub assembly: Assembly,
     pub collector: Collector,
+    /// As the latest direct submission names it.
+    pub aggregator: Mutex<Option<ValIndex>>,
     state: watch::Sender<JobState>,
     timeline: Mutex<Timeline>,
 }
@@ -80,6 +82,7 @@ impl Job {
             deadline: release_deadline + chain.timing.scatter_timeout,
             assembly: Assembly::default(),
             collector: Collector::new(chain.parameters()),
+            aggregator: Mutex::default(),
             timeline: Mutex::new(timeline),
         }
     }
@@ -177,6 +180,7 @@ impl Job {
             deadline: self.deadline,
             group_view: self.state.subscribe(),
             collector: &self.collector,
+            aggregator: *self.aggregator.lock(),
             early_pushes: Default::default(),
         }
     }

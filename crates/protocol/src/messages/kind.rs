@@ -36,6 +36,9 @@ pub const SUBMIT_AND_WATCH: u8 = 200;
 /// `-> Validator Index` for each co-guarantor that the acceptor is to share the bundle with. The statuses
 /// are those of [`SUBMIT_AND_WATCH`] and `Assured`.
 pub const SUBMIT_DIRECT: u8 = 252;
+/// `-> Work-Package Hash`, from a builder, and then `<- len++[Assurance]` as assurers send them.
+/// An assurer sends `Work-Package Hash ++ Assurance` in a call of this kind, which has no reply.
+pub const AGGREGATE_ASSURANCES: u8 = 255;
 /// `-> Work-Package Hash`, then `<- Status` until `Available` or `Refused`.
 pub const WATCH_PACKAGE: u8 = 201;
 /// `-> Work-Package Hash ++ Received Length`, then `<- Bundle Part` for the rest of a chained share.

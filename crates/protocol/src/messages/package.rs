@@ -88,6 +88,9 @@ impl EarlyShardHeader {
     }
 }
 
+/// An aggregator costs a datagram per assurance. It is used if it can shorten a round trip by this much.
+pub const MIN_AGGREGATOR_GAIN: std::time::Duration = std::time::Duration::from_millis(50);
+
 /// The first message of CE 252, of at most [`MAX_STATUS_LEN`] bytes.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct DirectHeader {
@@ -95,6 +98,8 @@ pub struct DirectHeader {
     pub core: CoreIndex,
     /// Recent guarantees of packages that it imports from, which the acceptor may not have stored yet.
     pub parents: Vec<ReportGuarantee>,
+    /// A validator near the builder, at which the builder has opened CE 255.
+    pub aggregator: Option<ValIndex>,
 }
 
 /// The first message of CE 134. The acceptor derives all of it again and refuses a difference.

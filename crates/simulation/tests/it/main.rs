@@ -3,6 +3,7 @@
 #![recursion_limit = "256"]
 
 mod addresses;
+mod aggregators;
 mod audits;
 mod authority;
 mod bad_input;
@@ -73,5 +74,6 @@ mod sync;
 mod takeovers;
 mod threads;
 mod tickets;
+mod timer_lag;
 mod uncertified;
 mod upgrades;

@@ -82,7 +82,8 @@ impl StandIns {
         let push = async {
             let mut calls = sender.endpoint.create_call_set(stream_kind);
             let peer = &self.real_validators[&assurer].id;
-            if early_stream.is_none() && calls.send(0, peer, TrafficClass::Shards, &messages) {
+            let request = [&messages[..], &[codec::encode(&None::<ValIndex>)]].concat();
+            if early_stream.is_none() && calls.send(0, peer, TrafficClass::Shards, &request) {
                 // A guarantor has its quorum before most retries are due, and then waits longer.
                 let retry_instant = Instant::now() + CALL_RETRY_DELAY;
                 while let Ok(mut outcomes) = timeout_at(retry_instant, calls.receive()).await {

@@ -43,12 +43,17 @@ impl StandIns {
     /// Serves the pushes that real validators send as calls.
     pub(super) async fn serve_calls(self: Arc<Self>, index: ValIndex) {
         while let Some(calls) = self.members[&index].endpoint.accept_calls().await {
-            for call in calls.into_iter().filter(|_| !self.is_mute(index)) {
+            for call in calls
+                .into_iter()
+                .filter(|call| call.kind == kind::PUSH_SHARD && !self.is_mute(index))
+            {
                 let this = self.clone();
                 self.spawn(async move {
-                    let request: [Bytes; 4] = call.split_messages().unwrap_or_default();
+                    // A stand-in is connected to no aggregator.
+                    let [request @ .., _aggregator] =
+                        call.split_messages::<5>().unwrap_or_default();
                     match this.answer_push(&this.members[&index], call.peer, &request, &[]).await {
-                        Ok(reply) => call.reply(reply),
+                        Ok(reply) => drop(call.reply(reply)),
                         Err(error) => this
                             .report_failure(format!("a stand-in cannot answer a call: {error:#}")),
                     }

@@ -58,11 +58,12 @@ impl Guarantor {
         self: &Arc<Self>,
         request: &mut Request,
     ) -> Result<(), RequestError> {
-        let DirectHeader { core, parents } = request.receive(MAX_STATUS_LEN).await?;
+        let DirectHeader { core, parents, aggregator } = request.receive(MAX_STATUS_LEN).await?;
         let package = Package::decode(&request.receive_bytes(MAX_PACKAGE_LEN).await?)?;
         let job = self.admit(core, package, Origin::Builder).await?;
         self.bundles.endpoint.reserve_connection(request.peer);
         *job.assembly.offered_parents.lock() = parents;
+        *job.aggregator.lock() = aggregator;
         let Request { peer, sender, receiver, transfer, .. } = request;
         sender.set_class(TrafficClass::Critical);
         let cancellation = sender.watch_cancellation();
