@@ -184,7 +184,7 @@ fn false_offered_guarantee_changes_no_report_and_refuses_no_package() {
             };
             let (child, client) = (cluster.prepare(0, work), cluster.create_client());
             let parents = vec![sign_guarantee(cluster, report).guarantee().clone()];
-            let header = codec::encode(&DirectHeader { core: 0, parents });
+            let header = codec::encode(&DirectHeader { core: 0, parents, aggregator: None });
             let messages: [&[u8]; 3] =
                 [&header, &child.signed.encoded, &child.signed.extrinsics.concat()];
             let host = cluster.get_guarantors(0)[0];
