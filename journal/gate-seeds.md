@@ -4,7 +4,7 @@
 
 ## Method
 
-`RUST_LOG=coreguard_simulation=debug` now prints each final block, event, stored shard and assurance with its host. With that, one `grep` for a report's hash shows its history. A fix changes what a seed does, so a seed that passes afterwards proves little, and each fault of the product has a test of its own.
+`RUST_LOG=coreguard_simulation=debug` now prints each final block, event, stored shard and assurance with its host. With that, one `grep` for a report's hash shows its history. A fix changes what a seed does, so a seed that passes afterwards proves little, and each fault of the product has a test of its own. All nine tests of the next sections failed on the product code of ac1a6597.
 
 ## Faults of the product
 
@@ -27,13 +27,13 @@ Four of these five faults are one mistake: a rule spoke of a *validator* where i
 | 930821 | Invariant 4 counted the holders whose append had succeeded. | A power loss failed an append that had reached the disk, and the next start found the shard. | The start's scan reports it too. The seed passes with the same digest of all messages. |
 | 942182 | Invariant 8 waited 40 slots only for receipts whose assurers it had observed, and required all others at once. | A receipt with assurances of faulty peers was pending between two listings, five blocks after a halt. | One wait of 40 slots covers both. |
 | 942405 | P1 allowed the validators' time to lag by one slot. | Eight of nine validators were down or had wrong clocks twice, and each outage cost 3 to 5 s. The guarantees allow an outage's length, and [no rule can do better](bugs/outage-shortens-time-offset.md). | It allows the length of each outage of more than two thirds. Once a quorum signs again, the allowance shrinks to the measured lag, and never grows without another outage. |
-| None | `follow` had to return each certified forgery with a unique hash. | See below. | It may omit one only in a run in which a host has falsified its answer to CE 219. |
+| None | `follow` had to return each certified forgery with a unique hash. | See below. | It may omit one only if a host has since falsely claimed a repetition over CE 219. |
 
 Suppose that one validator claims a repetition, 681 deny it and 341 are silent. If the silent ones are faulty, the claim is true and the follower must omit the false report, or it returns a hash twice. If they are down and the claim is a lie, it sees the same. Waiting is no way out, since colluders could then end every follower with `ExpiredCursor`. A report that matches its package is returned in both cases, and the check still requires that.
 
 Two checks became stricter.
 
-- **The quota.** Every successor could store two quotas. Now a host may exceed one only by reports of its predecessor's term that its predecessor stores, and those are limited to one quota too. Three tests counted assurances, which a pending entry no longer gets. They now count the shards on disk, and require exactly one quota.
+- **The quota.** Every successor could store two quotas. Now a host may exceed one only by reports of its predecessor's term that its predecessor stores, and by at most one quota. My first version of that read the disk of a predecessor that was one of the liars, and failed seed 948138. Three tests counted assurances, which a pending entry no longer gets. They now count the shards on disk, and require exactly one quota.
 - **Invariant 8** exempted every forgery that contradicts its shards. It now does so only after a fault has destroyed an assurer's shard of it.
 
 ## Findings of the review
@@ -49,7 +49,7 @@ These are findings 8 to 11 of [the node's review](bugs/review-of-the-switch-node
 
 Requiring the start poll for every head would have been simpler. But that poll needs a quorum, so with a third down a restarted validator would never sync. The review proposed the halted height plus one as the bound for authority blocks. That would not count the voters that have already taken them, so later ones could not follow.
 
-No test has a head that is really forged, and none runs a binary of 0.3.0 on the quarantine file. A validator that stays up but cut off while a quorum of keys retires still trusts its earlier poll.
+A key at another index still confirms its old shard of a certified report, since the index of the store has no shard index there. That answer decides nothing. No test has a head that is really forged, and none runs a binary of 0.3.0 on the quarantine file. A validator that stays up but cut off while a quorum of keys retires still trusts its earlier poll.
 
 ## Ranges
 

@@ -58,6 +58,8 @@ pub(crate) struct LedgerHistory {
     pub unrepairable_reports: BTreeSet<Hash>,
     /// The forged reports, none of which matches its package.
     pub forged_reports: BTreeSet<Hash>,
+    /// Those that existed when a host falsely claimed that a package hash repeats. They move here.
+    pub omissible_reports: BTreeSet<Hash>,
     /// The indices that may lie or lose data. Without them, only invariant 1 is checked.
     pub faulty_indices: Option<BTreeSet<ValIndex>>,
     /// The indices that have lost a disk since a new height last became final.

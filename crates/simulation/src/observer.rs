@@ -64,8 +64,6 @@ struct State {
     max_time_lag: Duration,
     /// The start of the outage in progress, which may set it back by its length.
     outage_start: Option<Instant>,
-    /// Whether a host has falsified its answer to whether a package hash repeats.
-    has_false_repetition: bool,
     /// When a fault last damaged each shard.
     damage_times: BTreeMap<(HostIndex, WorkPackageHash), Instant>,
     violations: Vec<Violation>,
@@ -142,10 +140,6 @@ impl Observer {
     /// Returns whether a quorum had replied with assurances of `package` before its slot was settled.
     pub(crate) fn is_timely(&self, package: &TestPackage) -> bool {
         self.state.lock().timely_packages.contains(&package.hash())
-    }
-
-    pub(crate) fn has_false_repetition(&self) -> bool {
-        self.state.lock().has_false_repetition
     }
 
     /// Notes whether more than two thirds of the validators cannot supply the network's time, while the
@@ -362,8 +356,10 @@ impl Interceptor for Probe {
             Some(rewrite) => rewrite(context, message.clone())?,
             None => return Some(message),
         };
-        if context.kind == kind::CHECK_REPEATED_HASHES && sent != message {
-            self.observer.state.lock().has_false_repetition = true;
+        if context.kind == kind::CHECK_REPEATED_HASHES && has_false_claim(&message, &sent) {
+            let LedgerHistory { forged_reports, omissible_reports, .. } =
+                &mut *self.observer.ledger.lock();
+            omissible_reports.append(forged_reports);
         }
         Some(sent)
     }
@@ -371,6 +367,13 @@ impl Interceptor for Probe {
     fn should_intercept_parts(&self, _: &MessageContext) -> bool {
         false
     }
+}
+
+/// Returns whether the flags of `sent` have a `true` for a `false` of `original`.
+fn has_false_claim(original: &[u8], sent: &[u8]) -> bool {
+    let [original, sent] =
+        [original, sent].map(|flags| codec::decode::<Vec<bool>>(flags).unwrap_or_default());
+    original.len() == sent.len() && original.iter().zip(sent).any(|(was, is)| is && !was)
 }
 
 /// Ring proofs are blinded with the system's randomness, so no seed determines their bytes.

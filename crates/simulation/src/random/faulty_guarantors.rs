@@ -129,21 +129,17 @@ pub async fn exceed_quota(
         cluster.select_stored(host, forgeries.iter().map(|forgery| forgery.guarantee.report_hash()))
     };
     for host in hosts {
-        let mut stored = select_stored(host);
-        let mut counts = Vec::new();
+        let stored = select_stored(host);
         // A successor may fill one quota before it takes over the reports of its predecessor's term.
-        let predecessor = cluster.get_holder(cluster.get_host(host).validator, slot);
-        if predecessor != host {
+        let inherited_count = match cluster.get_holder(cluster.get_host(host).validator, slot) {
+            holder if holder == host => 0,
             // A member of the pair claims to hold every report.
-            let inherited = match pair.contains(&predecessor) {
-                true => stored.iter().copied().take(quota).collect(),
-                false => select_stored(predecessor),
-            };
-            counts.push(stored.extract_if(.., |report| inherited.contains(report)).count());
-        }
+            predecessor if pair.contains(&predecessor) => quota,
+            predecessor => select_stored(predecessor).intersection(&stored).count().min(quota),
+        };
         // A lost push leaves room for another set's report, which can then reach two thirds.
-        for count in counts.into_iter().chain([stored.len()]).filter(|&n| n > quota + quota / 2) {
-            cluster.observer.report(Violation::ExceededQuota { host, count, quota });
+        if stored.len() > inherited_count + quota + quota / 2 {
+            cluster.observer.report(Violation::ExceededQuota { host, count: stored.len(), quota });
         }
     }
     drop(peers);

@@ -71,10 +71,8 @@ impl Follower {
             let oldest_anchor = cluster.parameters().get_oldest_retained_anchor(cluster.get_slot());
             // With a third down, a follower cannot tell a false claim of a repetition from a true one.
             let history = cluster.observer.ledger.lock();
-            let may_be_omitted = |entry: &Entry| {
-                history.forged_reports.contains(&entry.report_hash)
-                    && cluster.observer.has_false_repetition()
-            };
+            let may_be_omitted =
+                |entry: &Entry| history.omissible_reports.contains(&entry.report_hash);
             let entries = (certified.values().flatten())
                 .filter(|entry| entry.anchor_slot >= oldest_anchor && !may_be_omitted(entry));
             let reports = (packages.into_iter().map(|package| package.report.hash()))

@@ -180,7 +180,10 @@ async fn check_recovery(cluster: &mut Cluster, workload: &mut Workload) {
         let statuses: Vec<_> = cluster.hosts.iter().map(|host| host.get_status()).collect();
         cluster.observer.report(Violation::NoProgress(format!("not all sign: {statuses:?}")));
     }
+    // The first call ends any outage, and the second measures the time that it has lost.
+    cluster.record_outage(|_| true);
     workload.finish(cluster).await;
+    cluster.record_outage(|_| true);
     checks::wait_for_repair(cluster, workload).await;
     checks::check_gauges(cluster).await;
     workload.read_all(cluster).await;
