@@ -15,7 +15,7 @@ The design said "it follows `next_voters_hash`". That needs the last header that
 | The feeder collects a signature from each validator | No rogue keys and no overlap rule, but 1,023 connections and a new signing path on validators. |
 | **The present head, signed by a quorum of the new voters that overlaps the old ones** | Chosen. It needs no history and no change of the node. |
 
-**The overlap.** I first wanted 683 known signers, as a client requires. But a leader sends a certificate at exactly the quorum, so after k replacements a head has 683 old signers with probability about 3^-k. Tendermint's third would let 341 faulty keys and one leaked retired key take the contract. One record replaces at most 170, so every quorum has 513 old signers, and 341 + 170 = 511. A majority, 512, sits between them.
+**The overlap.** I first wanted 683 known signers, as a client requires. But a leader may send a certificate at exactly the quorum, and after k replacements such a head has 683 old signers with probability about 3^-k. Tendermint's third would let 341 faulty keys and one leaked retired key take the contract. One record replaces at most 170, so every quorum has 513 old signers, and 341 + 170 = 511. A majority, 512, sits between them.
 
 **Rogue keys.** The new list is only authenticated by the header that it helps to verify. A feeder could choose one key that cancels 682 known ones. So each new signer's Schnorr proof is checked on chain. That proof used SHA-512, which the EVM lacks, and now uses SHA-256.
 
@@ -42,7 +42,9 @@ The pairing (102,900), two maps to G2 (47,600), the base fee (21,000) and the ca
 
 With the whole header in the proof, 1,536 bytes would hold a path of 17 hashes, less than the 19 of 28 days at one package per slot. A header's hash now has two levels, which saves 140 bytes and gives 22. No format bounds the path of an append-only tree. A compressed signature would save 96 bytes, but its square root costs two exponentiations of about 36,000 gas each by the Osaka formula.
 
-**A miss in practice.** Real certificates have about 340 absent voters even if all are up, so they cost 513,000 to 533,000. A leader that waited for late precommits would halve that, and delay every block. It was not tried.
+**Real certificates.** A leader sends one as soon as it has a quorum, so I expected a third of the voters to be absent even if all are up. Three proofs from 300 validators on one host had 0, 12 and 13 absent, and cost 220,000 to 235,000 gas: the leader takes all votes that have queued. Across regions, the far ones should miss the certificate, which was not measured. A leader that waited for them would save up to half of the gas, and delay every block.
+
+On that network, with the dev profile, `evm deploy` took 2.4 s, `proof --evm` 0.38 s, `evm verify` 0.05 s and an idle `evm feed --once` 0.18 s.
 
 ## Libraries
 
