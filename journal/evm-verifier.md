@@ -27,7 +27,10 @@ The design said "it follows `next_voters_hash`". That needs the last header that
 
 - A certificate may count Ed25519 votes. One fast voter that never announces a BLS key would be in every certificate, leaving 682 for the contract. Leaders now defer such precommits, as they do a suspect's. `voter_without_a_bls_key_is_left_out_of_the_precommits` failed without that.
 - My first plan took the key tables as any addresses whose code has the right hash. A constructor can delegate to `SELFDESTRUCT` and still return code, which then vanishes after the transaction. The verifier now creates the tables itself.
+- A second reader found that a key which is listed after the deployment counts like a replacement. A contract that was deployed in the middle of an upgrade, with 683 keys, could then never follow the other 340. The deployment now refuses that.
 - A missing key is the identity, so its bit would count without a signature. A bitmap of listed keys rejects it.
+
+With the check of key proofs removed, the test's forged head was accepted. Removing the bitmap's check, or lowering the majority to 511, also fails tests.
 
 ## Size and gas
 

@@ -27,7 +27,7 @@ const REVERTS: [(&str, &str); 18] = [
     ("StaleHead()", "it already has that head or a later one"),
     (
         "TooFewKnownSigners(uint256,uint256)",
-        "too many voters were replaced since it was fed; if later heads fail too, deploy another",
+        "too many voters have new keys since it was fed; if later heads fail too, deploy another",
     ),
     ("TooFewSigners(uint256,uint256)", "fewer than a quorum have signed with BLS keys"),
     ("TrustExpired(uint256)", "it was not fed for its whole trusting period; deploy another"),
@@ -56,6 +56,11 @@ pub enum Error {
     NoVerifier(Address),
     #[error("the verifier at {0} is for another network")]
     WrongNetwork(Address),
+    #[error(
+        "{count} voters have no listed BLS key, but a verifier can follow only {max_count} new keys \
+         at once; deploy it once those validators are upgraded and running"
+    )]
+    TooManyUnlistedKeys { count: usize, max_count: usize },
     #[error("the head has no BLS aggregate")]
     NoAggregate,
     #[error("the transaction {0} has reverted")]

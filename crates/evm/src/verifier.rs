@@ -66,15 +66,24 @@ pub struct CertifiedReport {
 }
 
 impl Verifier {
-    /// Creates a contract that trusts `header`. It is usable after [`Self::initialize_voters`].
+    /// Creates a contract that trusts `header`, which names `voters`. It is usable after
+    /// [`Self::initialize_voters`].
     pub async fn create_contract(
         chain: Chain,
         account: &Account,
         network: &Network,
         header: &Header,
+        voters: &EvmVoters,
         trusting_period: Duration,
     ) -> Result<(Self, u64), Error> {
         let parameters = network.parameters();
+        // A key that is listed later is as new to the contract as a successor's, and every quorum must
+        // still include a majority of known ones.
+        let max_count = parameters.quorum() - (usize::from(parameters.validator_count) / 2 + 1);
+        let count = voters.key_proofs.iter().filter(|proof| proof.is_none()).count();
+        if count > max_count {
+            return Err(Error::TooManyUnlistedKeys { count, max_count });
+        }
         let mut input = hex::decode(BYTECODE.trim()).expect("the compiler writes hexadecimal");
         input.extend(encode_arguments(&[
             Argument::Bytes(&header.encode()),

@@ -123,6 +123,7 @@ async fn deploy_verifier(args: DeployArgs) -> Result<Report> {
                 &account,
                 client.network(),
                 &head.header,
+                &voters,
                 trusting_period,
             )
             .await?;

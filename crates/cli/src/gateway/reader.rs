@@ -8,7 +8,7 @@ use std::{ops::Range, time::Duration};
 use bytes::Bytes;
 use coreguard_client::Client;
 use coreguard_ledger::{CoreEvents, Entry, EventKind};
-use coreguard_protocol::{SEGMENT_LEN, Slot, messages::GuaranteeKey};
+use coreguard_protocol::{Parameters, SEGMENT_LEN, Slot, messages::GuaranteeKey};
 use coreguard_recovery::Source;
 use hyper::StatusCode;
 use tokio::time::timeout;
@@ -92,7 +92,7 @@ pub async fn find_entry(
     loop {
         let events = client.fetch_events(core, event_index..event_index.saturating_add(1)).await;
         let events = events.map_err(Failure::from_outage)?;
-        if let Some(entry) = judge_events(client, commitment, &events, strict_time)? {
+        if let Some(entry) = judge_events(client.parameters(), commitment, &events, strict_time)? {
             return Ok(entry);
         }
         let next_head = client.wait_for_ledger_head(events.header.get_position());
@@ -111,12 +111,11 @@ pub async fn find_entry(
 /// Returns `None` if the commitment's event may still appear. `events` must start with that event,
 /// be empty if the head lacks it, or start with a later one that is past retention.
 fn judge_events(
-    client: &Client,
+    parameters: &Parameters,
     commitment: CertifiedCommitment,
     CoreEvents { header, range, .. }: &CoreEvents,
     strict_time: StrictTime,
 ) -> Result<Option<Entry>, Failure> {
-    let parameters = client.parameters();
     let check_time = |min_time_ms| match strict_time {
         Some(time)
             if Duration::from_millis(min_time_ms) > time.saturating_add(INCLUSION_MARGIN) =>
@@ -160,4 +159,58 @@ fn judge_events(
 
 fn describe_expiry() -> Failure {
     Failure::new(StatusCode::NOT_FOUND, "the retention of the commitment's package has ended")
+}
+
+#[cfg(test)]
+mod tests {
+    use coreguard_ledger::{Event, EventTrees, Header};
+
+    use super::*;
+
+    const RETAINED_START: Slot = 1_000_000;
+
+    /// Judges a commitment of `event_index` by a page that has only the event at index 5.
+    fn judge_event(
+        event_index: u64,
+        (kind, anchor_slot): (EventKind, Slot),
+        strict_slot: Option<Slot>,
+    ) -> Result<bool, u16> {
+        let parameters = Parameters::new(6, Duration::ZERO);
+        let entry = Entry { anchor_slot, segments_root: [1; 32], ..Entry::default() };
+        let time_ms = parameters.get_slot_start(anchor_slot).as_millis() as u64;
+        let event = Event { kind, entry, height: 1, index: 0, time_ms, closed_end: 0 };
+        let mut trees = EventTrees::new(2);
+        trees.advance(Header { retained_start: RETAINED_START, ..Header::default() }, &[event; 5]);
+        let mut range = trees.get_end_range(0);
+        range.events.push(event);
+        let events = CoreEvents { header: trees.header, summary: trees.get_summary(0), range };
+        // A deleted event has another root than the page's.
+        let segments_root = [u8::from(event_index == 5); 32].into();
+        let commitment =
+            CertifiedCommitment { core: 0, event_index, segments_root, offset: 0, input_len: 1 };
+        let strict_time = strict_slot.map(|slot| parameters.get_slot_start(slot));
+        let result = judge_events(&parameters, commitment, &events, strict_time);
+        result.map(|entry| entry.is_some()).map_err(|failure| failure.status.as_u16())
+    }
+
+    #[test]
+    fn late_node_drops_only_what_the_others_have_dropped() {
+        let expired = (EventKind::Certified, RETAINED_START - 1);
+        let last_fresh_slot = expired.1 + Parameters::new(6, Duration::ZERO).retention_slots / 2;
+        for event_index in [2, 5] {
+            assert_eq!(judge_event(event_index, expired, None), Err(404));
+            assert_eq!(judge_event(event_index, expired, Some(last_fresh_slot)), Err(404));
+            assert_eq!(judge_event(event_index, expired, Some(last_fresh_slot + 1)), Err(418));
+        }
+        // The page's event is long after the inclusion, but the deleted one may not have been.
+        assert_eq!(judge_event(2, expired, Some(7)), Err(404));
+    }
+
+    #[test]
+    fn only_a_certification_is_valid() {
+        assert_eq!(judge_event(5, (EventKind::Certified, RETAINED_START), None), Ok(true));
+        for kind in [EventKind::Undecided, EventKind::Dropped] {
+            assert_eq!(judge_event(5, (kind, RETAINED_START), None), Err(418));
+        }
+    }
 }

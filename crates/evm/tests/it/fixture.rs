@@ -136,8 +136,14 @@ impl Fixture {
             ..Header::default()
         };
         let chain = Chain::new(&anvil.url).unwrap();
-        let creation =
-            Verifier::create_contract(chain, &account, &network, &header, TRUSTING_PERIOD);
+        let creation = Verifier::create_contract(
+            chain,
+            &account,
+            &network,
+            &header,
+            &committee.voters,
+            TRUSTING_PERIOD,
+        );
         let (verifier, deployment_gas) = creation.await.unwrap();
         Self { _anvil: anvil, account, network, committee, verifier, header, deployment_gas }
     }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use blstrs::{G1Affine, G1Projective, G2Projective};
+use coreguard_evm::{Error, Verifier};
 use coreguard_ledger::{Ballot, CertifiedHeader, Header, Signatures, Subject};
 use coreguard_protocol::codec::Encode;
 use group::Group;
@@ -71,6 +72,36 @@ async fn voter_without_a_key_is_no_signer() {
         head
     });
     assert_revert(fixture.verifier.verify_proof(&proof).await, "UnknownSigner");
+}
+
+/// In the middle of an upgrade, only a quorum has keys.
+#[tokio::test]
+#[ignore = "needs anvil"]
+async fn deployment_needs_so_many_keys_that_it_can_follow_the_rest() {
+    let mut fixture = Fixture::create_contract(21, "osaka").await;
+    let create_contract = async |unlisted_count| {
+        let committee = Committee::new(&fixture.network, 0..0, 0..unlisted_count);
+        let (chain, header) =
+            (fixture.verifier.chain.clone(), fixture.create_header(100, &committee));
+        let Fixture { account, network, .. } = &fixture;
+        let creation = Verifier::create_contract(
+            chain,
+            account,
+            network,
+            &header,
+            &committee.voters,
+            TRUSTING_PERIOD,
+        );
+        let (verifier, _) = creation.await?;
+        verifier.initialize_voters(account, &committee.voters).await.map(|_| verifier)
+    };
+    let error = create_contract(5).await.err();
+    assert!(
+        matches!(error, Some(Error::TooManyUnlistedKeys { count: 5, max_count: 4 })),
+        "{error:?}"
+    );
+    fixture.verifier = create_contract(4).await.unwrap();
+    fixture.submit_voters(101, &fixture.committee, 0..15).await.unwrap();
 }
 
 /// The feeder's key cancels four known ones, so its own signature passes for those of five voters.
