@@ -7,8 +7,9 @@ use std::sync::LazyLock;
 
 use blst::{Pairing, blst_fp12};
 use blstrs::{G1Affine, G1Projective, G2Affine, G2Projective, Scalar};
-use coreguard_protocol::{Seed, codec::Encode, memo::Memo};
+use coreguard_protocol::{Hash, Seed, codec::Encode, memo::Memo};
 use group::{Curve, CurveAffine, Group};
+use parking_lot::Mutex;
 use sha2::{Digest, Sha512};
 
 use crate::tree::hash_value;
@@ -90,7 +91,7 @@ pub fn decode_aggregate(aggregate: &EncodedAggregate) -> Option<G2Affine> {
     G2Affine::from_compressed_unchecked(aggregate).into()
 }
 
-/// A message that has been mapped to G2. A voter signs and later verifies each message.
+/// A message that has been mapped to G2.
 pub struct HashedMessage {
     point: G2Affine,
 }
@@ -98,8 +99,16 @@ pub struct HashedMessage {
 impl HashedMessage {
     pub fn new(message: &[u8]) -> Self {
         static POINTS: Memo<G2Affine> = Memo::new(1 << 12);
+        // The aggregate of what a voter has just signed is the next thing that it verifies.
+        static LAST_POINT: Mutex<Option<(Hash, G2Affine)>> = Mutex::new(None);
+        let key = hash_value(&message);
+        if let Some((_, point)) = LAST_POINT.lock().filter(|(last_key, _)| *last_key == key) {
+            return Self { point };
+        }
         let hash = || G2Projective::hash_to_curve(message, CIPHERSUITE, &[]).to_affine();
-        Self { point: POINTS.get_pure(|| hash_value(&message), hash) }
+        let point = POINTS.get_pure(|| key, hash);
+        *LAST_POINT.lock() = Some((key, point));
+        Self { point }
     }
 
     /// Returns whether `signature` is that of the message by `key`. Both may be sums.

@@ -82,19 +82,14 @@ impl<'a> Context<'a> {
         Ballot { parent_hash: self.state.hash(), round, subject }
     }
 
-    /// Returns whether `certificate` is valid for the next block. `payload` must be that of its ballot.
+    /// Returns whether `certificate` is valid for the next block.
     /// An invalid one can cost a check of each signature, so its `sender` gets no further check.
-    pub fn verify_certificate(
-        &mut self,
-        sender: Public,
-        certificate: &Certificate,
-        payload: &Payload,
-    ) -> bool {
+    pub fn verify_certificate(&mut self, sender: Public, certificate: &Certificate) -> bool {
         let forgers = &mut self.outbox.forgers;
         if certificate.ballot.parent_hash != self.state.hash() || forgers.contains(&sender) {
             return false;
         }
-        let is_valid = certificate.is_valid_for_payload(self.state.voters(), payload);
+        let is_valid = certificate.is_valid(self.state.voters());
         forgers.extend((!is_valid).then_some(sender));
         if is_valid && !self.outbox.suspects.is_empty() {
             for index in certificate.signatures.iterate_signers() {

@@ -108,7 +108,7 @@ impl Leader {
         }
         if let Some(lock) = self.locks.get_mut(&ballot.round) {
             lock.holders.extend((lock.prevotes.ballot == ballot).then_some(index));
-        } else if context.verify_certificate(sender, &prevotes, &ballot.to_payload()) {
+        } else if context.verify_certificate(sender, &prevotes) {
             let lock = Lock { prevotes, candidate: None, holders: vec![index], request_count: 0 };
             self.locks.insert(ballot.round, lock);
         }

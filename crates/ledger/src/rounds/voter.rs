@@ -15,7 +15,7 @@ use super::{
 };
 use crate::{
     Ballot, Certificate, CertifiedBlock, Contribution, Message, Proposal, Round, SignedStatement,
-    Statement, Subject, Transition, VoterSignature, collector::SignatureCollector, keys::Payload,
+    Statement, Subject, Transition, VoterSignature, collector::SignatureCollector,
     listing::interleave, message::MAX_FORWARDED_ENTRIES,
 };
 
@@ -61,8 +61,6 @@ pub struct Voter {
     lock: Option<Arc<CertifiedBlock>>,
     round: RoundState,
     statement: Option<SignedStatement>,
-    /// The last ballot that was signed. Its certificate follows, and has the same point in G2.
-    signed_ballot: Option<(Ballot, Payload)>,
     decision: Option<Decision>,
 }
 
@@ -77,7 +75,6 @@ impl Voter {
             lock: None,
             round: RoundState::default(),
             statement: None,
-            signed_ballot: None,
             decision: None,
         };
         for record in logged_votes {
@@ -300,14 +297,14 @@ impl Voter {
                         .certificate
                         .as_ref()
                         .is_some_and(|known| known.ballot == certificate.ballot)
-                        || self.is_valid(context, leader, certificate))
+                        || context.verify_certificate(leader, certificate))
             },
         );
         let is_justified = |certificate: &Certificate| {
             let Ballot { round: justified_round, subject, .. } = certificate.ballot;
             justified_round < round
                 && subject == Subject::Prevote(hash)
-                && self.is_valid(context, leader, certificate)
+                && context.verify_certificate(leader, certificate)
         };
         if !is_leader || !justification.as_ref().is_none_or(is_justified) {
             return;
@@ -343,7 +340,7 @@ impl Voter {
             if self.rules.try_prevote(candidate.hash, justified_round) {
                 let ballot =
                     context.create_ballot(self.get_round(), Subject::Prevote(candidate.hash));
-                send_vote(context, &mut self.signed_ballot, leader, ballot);
+                send_vote(context, leader, ballot);
             }
         }
         if let Some(certificate) = prevotes
@@ -356,7 +353,7 @@ impl Voter {
             context.log_record(Record::Lock(self.lock.insert(lock).clone()));
             let ballot =
                 context.create_ballot(self.get_round(), Subject::Precommit(candidate.hash));
-            send_vote(context, &mut self.signed_ballot, leader, ballot);
+            send_vote(context, leader, ballot);
         }
         None
     }
@@ -412,7 +409,7 @@ impl Voter {
             Subject::Prevote(_) => round == self.get_round() && self.round.prevotes.is_none(),
             Subject::Precommit(_) => true,
         };
-        if !is_news || !self.is_valid(context, sender, &certificate) {
+        if !is_news || !context.verify_certificate(sender, &certificate) {
             return;
         }
         match subject {
@@ -438,15 +435,6 @@ impl Voter {
         context.log_record(Record::Round(certificate.clone().into()));
         self.round = RoundState { certificate: Some(certificate), ..RoundState::default() };
         self.start_round(context);
-    }
-
-    fn is_valid(&self, context: &mut Context, sender: Public, certificate: &Certificate) -> bool {
-        match &self.signed_ballot {
-            Some((ballot, payload)) if *ballot == certificate.ballot => {
-                context.verify_certificate(sender, certificate, payload)
-            }
-            _ => context.verify_certificate(sender, certificate, &certificate.ballot.to_payload()),
-        }
     }
 
     fn find_candidate(&self, context: &Context, hash: Hash) -> Option<Arc<Candidate>> {
@@ -529,13 +517,7 @@ impl Voter {
     }
 }
 
-fn send_vote(
-    context: &mut Context,
-    signed_ballot: &mut Option<(Ballot, Payload)>,
-    leader: Public,
-    ballot: Ballot,
-) {
-    let (_, payload) = signed_ballot.insert((ballot, ballot.to_payload()));
-    let signature = context.identity.secret.sign(payload, context.has_listed_key());
+fn send_vote(context: &mut Context, leader: Public, ballot: Ballot) {
+    let signature = context.identity.secret.sign(&ballot.to_payload(), context.has_listed_key());
     context.send_message(leader, Message::Vote(ballot, signature));
 }

@@ -332,12 +332,12 @@ impl Synchronizer {
         events: &mut Vec<(u64, Event)>,
     ) -> Option<Range<u64>> {
         let suffix = indices.end.saturating_sub(max_count).max(indices.start)..indices.end;
-        let range = self.ledger.query_events(core, |history| history.read_suffix(suffix))??;
+        let found = self.ledger.query_events(core, |history| history.read_last_events(suffix))?;
         // No event precedes the anchor slot of its entry.
-        let first_slot = range.events.first()?.get_slot(self.chain.parameters());
+        let first_slot = found.first()?.get_slot(self.chain.parameters());
         let is_expired = first_slot < self.chain.get_retained_start();
-        let read = range.get_indices();
-        events.extend(read.clone().zip(range.events));
+        let read = indices.end - found.len() as u64..indices.end;
+        events.extend(read.clone().zip(found));
         Some(if is_expired { 0..read.end } else { read })
     }
 }
