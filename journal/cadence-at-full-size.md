@@ -48,3 +48,9 @@ In each second, a validator computed for 753 ms (executor 402, verifying and sto
 | Keeping parents | 70 requests of CE 247 per package, because all 16 holders asked each other first. One now goes to a guarantor. |
 
 The ledger kept up, but a block took 1.5 to 2.5 s under load. The median time to finality was 5.1 s, and its p99 11 s for light blocks.
+
+## Questions for the second 256 machines
+With the direct path, datagram calls and cheaper signatures, a sample's executor needs a third of its time. A sample has no pauses of a hypervisor, no tunnels and no ledger, and those made the first run's tail.
+
+1. What remains of that tail, and of the ledger's 2 s per block?
+2. Where are packets lost, and do the pacers [lose their rate](short-bursts.md)?
