@@ -54,3 +54,23 @@ With the direct path, datagram calls and cheaper signatures, a sample's executor
 
 1. What remains of that tail, and of the ledger's 2 s per block?
 2. Where are packets lost, and do the pacers [lose their rate](short-bursts.md)?
+
+## With the direct path
+One run of 1d960b26 with default settings, on another 256 machines, built and run as above. It has the [direct path](direct-path.md), [direct pushes](direct-or-relayed.md) as datagram calls, cheaper signatures and packed commits. **These machines were quieter:** the hypervisor withheld 4% of the median one's CPU time, and 19% at p90. So the two runs do not show the code's gain alone. Every invariant holds.
+
+| ms from the due time, no faults | p50 | p90 | p99 | Last | Limit: p50; p99 |
+|---|---|---|---|---|---|
+| The second signer has admitted it | 57 | 103 | 130 | 444 | 42; 90 |
+| It has the bundle | 64 | 116 | 185 | 937 | 47; 117 |
+| It has refined | 112 | 201 | 273 | 998 | 88; 203 |
+| It has signed | 117 | 210 | 282 | 1,002 | |
+| **The builder has the receipt** | **353** | **478** | **590** | 1,431 | **191; 352** |
+| The same with 200 down | 405 | 537 | 755 | 1,646 | 257; 364 |
+
+99.93% of both classes were on time. With 200 down, 99.96% of the light blocks were, and **98.995% of the heavy ones, which misses the bound by one block**. The p99 to finality was **5,166 ms for heavy blocks, which misses 5,000**. A block of the ledger took 1.05 s.
+
+In each second, a validator computed for 406 ms (executor 162, verifying and storing 127, refine 102), waited 120 ms for a CPU, synced for 95 and sent for 39. That is 0.45 ms per package beside refine. The fastest 90% spent 223 of their 340 ms between the second signature and the receipt.
+
+**Why the last were last.** With 200 down, 87% of the slowest 1% had one dead guarantor, and 85% had a signer or builder on a saturated machine. The pair then has no spare: the healthy member waited 500 to 850 ms for the other's half of the scatter. Three rollups had 72 of the 96 late blocks.
+
+The pacers kept 499 Mbit/s, and one machine's tunnel dropped 85 of a million packets. Chains now import by root, because a parent's guarantee precedes its child, so this run does not show the gain of the change to keeping parents.

@@ -2,7 +2,12 @@
 //!
 //! Slots never repeat, so the network stays ahead of a time source that was once ahead itself.
 
-use std::{cmp::Reverse, slice, sync::Arc, time::Duration};
+use std::{
+    cmp::Reverse,
+    slice,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use coreguard_protocol::{
     ChainView, Epoch, EpochIndex, MAX_CLOCK_SKEW, PeerDetails, Reason, Slot, Validator,
@@ -45,10 +50,13 @@ impl Client {
                 claims = self.fetch_readings(&newest_epoch, SAMPLE_SIZE).await;
             }
         }
+        let has_answer = !claims.is_empty();
         claims.retain(|claim| self.is_floor_ahead(claim));
         let claims = Vec::from_iter(claims.iter().map(|claim| claim.floor));
         let has_moved = !claims.is_empty() && self.follow_claimed_times(&claims).await;
-        let _ = self.ledger.clock_sync.set(());
+        if has_answer {
+            self.ledger.has_compared_clock.store(true, Relaxed);
+        }
         has_moved
     }
 

@@ -125,16 +125,18 @@ impl<'a> Verifier<'a> {
             verified = proof.verify(client.schedule()).with_context(describe_error)?;
             ensure!(verified.are_voters_confirmed, "{path} is not confirmed by any validator");
         }
-        let is_event_confirmed = match args.online {
-            true => self.get_client()?.confirm_finality(&verified).await?,
-            false => None,
-        };
-        ensure!(
-            is_event_confirmed != Some(false),
-            "the validators do not confirm the event of {path}, so retired keys may have forged it"
-        );
+        if args.online {
+            // A forger chooses the anchor slot, so a deleted event is no excuse.
+            let is_confirmed = self.get_client()?.confirm_finality(&verified).await?.with_context(|| {
+                format!("the validators have deleted the events of the anchor slot of {path}; omit --online to check only its signatures")
+            })?;
+            ensure!(
+                is_confirmed,
+                "the validators do not confirm the event of {path}, so retired keys may have forged it"
+            );
+        }
         Ok(describe_proof(&proof, &verified)
-            .with("is_event_confirmed", is_event_confirmed.is_some())
+            .with("is_event_confirmed", args.online)
             .with("is_valid", true)
             .with("is_authority_confirmed", verified.are_voters_confirmed))
     }

@@ -56,8 +56,8 @@ pub enum RecoveryError {
     )]
     TooFewVoters { required: usize, actual: usize },
     #[error(
-        "the blocks of an earlier run in {0} do not follow the validators' head; start the validators \
-         that answered then, or delete that file if no validator has those blocks"
+        "the blocks of an earlier run in {0} conflict with the validators' head or lock; start the \
+         validators that answered then, or delete that file if no validator has those blocks"
     )]
     SavedBlocks(PathBuf),
     #[error(
@@ -117,8 +117,12 @@ impl Authority {
         saved_blocks.retain(|block| block.block.header.height > state.header().height);
         let is_repeated = !saved_blocks.is_empty();
         for block in saved_blocks {
-            (state.commit_authority_block(&block))
-                .map_err(|_| RecoveryError::SavedBlocks(self.file.get_blocks_path()))?;
+            // A quorum may have locked another block since then, and made it final.
+            let is_superseded = select_lock(&state, &locks)
+                .is_some_and(|lock| lock.block.header != block.block.header);
+            if is_superseded || state.commit_authority_block(&block).is_err() {
+                return Err(RecoveryError::SavedBlocks(self.file.get_blocks_path()).into());
+            }
             blocks.push(block);
         }
         let is_complete = is_repeated

@@ -296,12 +296,15 @@ impl Follower {
         if first_slot >= parameters.get_oldest_retained_anchor(client.get_current_slot() + 1) {
             return Ok(());
         }
-        let head = match client.get_ledger_head() {
-            // One validator's recent head may still be older than those of the listers.
-            Some(head) => Some(client.poll_all_heads(head).boxed().await?.0),
-            None => None,
+        let Some(head) = client.get_ledger_head() else {
+            return self
+                .check_expiry(Some(first_slot), self.find_retained_start(epoch, None).await?);
         };
-        self.check_expiry(Some(first_slot), self.find_retained_start(epoch, head).await?)
+        // One validator's recent head may still be older than those of the listers.
+        let (head, recency) = client.poll_all_heads(head).boxed().await?;
+        // An old head still proves an expiry.
+        self.check_expiry(Some(first_slot), head.get_complete_start())?;
+        recency
     }
 
     /// Removes the denied positions of `range`, for which the ledger has no entry.

@@ -6,6 +6,7 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
     sync::{Arc, OnceLock},
     time::Duration,
 };
@@ -17,10 +18,7 @@ use coreguard_ledger::{
 use coreguard_protocol::{ChainView, Epoch, PeerDetails, Slot, ValIndex};
 use coreguard_runtime::{Pool, run_blocking};
 use parking_lot::Mutex;
-use tokio::{
-    sync::OnceCell,
-    time::{Instant, sleep, sleep_until, timeout},
-};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::request::{CATCH_UP_WAIT, Failure};
 use crate::{Client, Error, client::REQUEST_TIMEOUT};
@@ -46,8 +44,10 @@ pub(crate) struct LedgerCache {
     /// See [`Client::trust_last_known_roster`], whose clients share `unconfirmed`.
     trusts_last_roster: bool,
     unconfirmed: OnceLock<Arc<Self>>,
-    /// Set once the clock has been compared with the validators'.
-    pub(crate) clock_sync: OnceCell<()>,
+    /// Whether a validator has answered a comparison of clocks.
+    pub(crate) has_compared_clock: AtomicBool,
+    /// Concurrent first reads share one comparison.
+    clock_comparison: tokio::sync::Mutex<()>,
 }
 
 #[derive(Default)]
@@ -275,7 +275,13 @@ impl Client {
     /// Returns the current epoch, or the last one if the schedule is known to have ended.
     pub(super) async fn fetch_present_epoch(&self) -> Result<Arc<Epoch>, Error> {
         // A slow clock would select a retired roster, whose keys may have leaked.
-        self.ledger.clock_sync.get_or_init(async || _ = Box::pin(self.sync_clock()).await).await;
+        let has_compared_clock = || self.ledger.has_compared_clock.load(Relaxed);
+        if !has_compared_clock() {
+            let _turn = self.ledger.clock_comparison.lock().await;
+            if !has_compared_clock() {
+                Box::pin(self.sync_clock()).await;
+            }
+        }
         let slot = self.get_current_slot();
         if self.ledger.state.lock().schedule_slot != Some(slot) {
             match self.ledger.trusts_last_roster {

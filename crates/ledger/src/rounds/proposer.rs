@@ -28,8 +28,11 @@ const MAX_SINGLE_SIGNATURES: usize = 128;
 const SIGNER_LEN: usize = 68;
 /// One part in this many of the raw clock is not counted, since its oscillator may run fast.
 const DRIFT_DIVISOR: u64 = 1_000;
-/// A shard reaches nearly all validators within this time of reaching the leader.
-const LISTING_DELAY: Duration = Duration::from_millis(500);
+/// A shard reaches nearly all validators within this time of reaching the leader, even through a relay.
+const MAX_LISTING_DELAY: Duration = Duration::from_millis(500);
+/// The delay is at most one part in this many of the block interval, because it adds to finality. A
+/// voter that lacks a listed shard only has to ask the leader for its entry.
+const LISTING_DELAY_DIVISOR: u32 = 4;
 
 /// A voter's index, and its signatures for a common and for a rare statement.
 type Signer = (ValIndex, VoterSignature, Signature);
@@ -172,7 +175,8 @@ impl Proposer {
         let entries = if let Some(groups) = oversized_groups {
             select_retries(&draft, &groups)
         } else {
-            let max_stored_time = context.now.saturating_sub(LISTING_DELAY);
+            let delay = state.voters().roster().get_block_interval() / LISTING_DELAY_DIVISOR;
+            let max_stored_time = context.now.saturating_sub(delay.min(MAX_LISTING_DELAY));
             let candidates =
                 list_candidates(&draft, &context.view.holdings.lock(), max_stored_time);
             self.forwarded.shuffle(&mut context.outbox.rng);

@@ -318,6 +318,11 @@ fn withhold_events(cluster: &Cluster) {
 
 #[test]
 fn slot_that_expires_before_its_listings_arrive_is_an_error() {
+    [false, true].into_iter().for_each(check_expiry_during_listing);
+}
+
+/// If `is_ledger_silent`, no validator serves its head for some slots after the followers resume.
+fn check_expiry_during_listing(is_ledger_silent: bool) {
     run_with(create_config(100), async |cluster| {
         let package = certify_small(cluster, 0).await;
         let cursor = create_cursor_at(cluster, package.signed.anchor_slot);
@@ -334,7 +339,17 @@ fn slot_that_expires_before_its_listings_arrive_is_an_error() {
             let result = timeout(Duration::from_secs(60), next).await;
             result.expect("a follower has skipped the package").is_ok()
         };
-        let results = join_all((0..).zip(followers).map(follow)).await;
+        let silence_ledger = async {
+            if is_ledger_silent {
+                cluster.wait_slots(59).await;
+                cluster.list_hosts().for_each(|host| rewrite_reads(cluster, host, |_| None));
+                cluster.wait_slots(4).await;
+                cluster.hosts.iter().for_each(|host| host.behavior.lock().rewrite = None);
+                withhold_events(cluster);
+            }
+        };
+        let (results, ()) =
+            tokio::join!(join_all((0..).zip(followers).map(follow)), silence_ledger);
         assert!(!results[0] && results[19], "{results:?}");
     });
 }

@@ -257,6 +257,11 @@ fn future_validators_show_no_false_head() {
 
 #[test]
 fn retired_keys_show_no_false_head_to_a_client_with_a_slow_clock() {
+    [false, true].into_iter().for_each(check_slow_client);
+}
+
+/// If `starts_offline`, the client's first read gets no answer.
+fn check_slow_client(starts_offline: bool) {
     run_with(ClusterConfig { epoch_count: 2, ..ClusterConfig::new(1, 6) }, async |cluster| {
         let successors = Vec::from_iter((0..5).map(|index| cluster.replace_validator(index, 1)));
         cluster.append_record(100, |_| {});
@@ -272,7 +277,14 @@ fn retired_keys_show_no_false_head_to_a_client_with_a_slow_clock() {
             bootstrap_peers: vec![get_peer(5)],
             ..ClientConfig::new(schedule, cluster.network.bind(1_000, cluster.link))
         };
-        let head = Client::new(config).unwrap().fetch_ledger_head().await.unwrap();
+        let client = Client::new(config).unwrap();
+        if starts_offline {
+            cluster.network.set_cuts(cluster.list_hosts().map(|host| (1_000, host)));
+            client.fetch_ledger_head().await.unwrap_err();
+            cluster.network.set_cuts([]);
+            cluster.wait_slots(2).await;
+        }
+        let head = client.fetch_ledger_head().await.unwrap();
         assert!(head.retained_start == 0 && lie_count.load(Ordering::Relaxed) > 0, "{head:?}");
     });
 }

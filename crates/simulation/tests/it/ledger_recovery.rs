@@ -255,6 +255,33 @@ fn repeated_recovery_sends_the_same_block() {
     }
 }
 
+/// No validator keeps the first run's block. The lost voters then return, and a quorum locks another.
+#[test]
+fn repeated_recovery_does_not_replace_a_block_that_was_locked_meanwhile() {
+    run_recovery(async |cluster, mut operator| {
+        cluster.wait_slots(2).await;
+        let successors = lose_keys(cluster, &mut operator, 0..2).await;
+        cluster.wait_slots(8).await;
+        cluster.isolate(&successors);
+        let backups = Vec::from_iter(cluster.hosts.iter().map(|host| host.disk.snapshot()));
+        let result = recover_when_due(cluster, &operator).await;
+        assert!(matches!(result, Err(RecoveryError::NotResumed { .. })), "{result:?}");
+        for host in 2..6 {
+            cluster.replace_disk(host, backups[usize::from(host)].clone());
+        }
+        stall_messages(
+            cluster,
+            |message| matches!(message, Message::Vote(ballot, _) if matches!(ballot.subject, Subject::Precommit(_))),
+        );
+        cluster.restart(0..6).await;
+        cluster.wait_slots(4).await;
+        cluster.kill(0..2);
+
+        let result = recover_when_due(cluster, &operator).await;
+        assert!(matches!(result, Err(RecoveryError::SavedBlocks(_))), "{result:?}");
+    });
+}
+
 #[test]
 fn interrupted_recovery_completes_after_all_validators_have_restarted() {
     for is_repeated in [false, true] {
