@@ -144,13 +144,8 @@ impl Catalog {
 
     /// Returns the record that holds the requested shard.
     pub fn find_shard(&self, request: ShardRequest) -> Result<StoredRecord, RequestError> {
-        for record in self.store.iterate_matches(Key::ErasureRoot(request.erasure_root.0), 0)? {
-            let record = record?;
-            if record.shard_index() == Some(request.shard_index) {
-                return Ok(record);
-            }
-        }
-        Err(Reason::NotFound.into())
+        let key = Key::ErasureRoot(request.erasure_root.0);
+        Ok(self.store.find_shard(key, request.shard_index)?.ok_or(Reason::NotFound)?)
     }
 
     /// Returns the record of each of `parts`, and starts to read their segment shards. After a record

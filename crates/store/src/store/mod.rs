@@ -6,6 +6,7 @@ mod loss;
 mod read;
 mod rebuild;
 mod recent_heads;
+mod recent_reports;
 mod recovery;
 mod relocation;
 mod scrub;
@@ -143,7 +144,7 @@ impl Store {
     }
 
     /// Does the index work that is due, and probes a failing disk. Call it about once per slot,
-    /// off the critical path: it usually returns at once, but a large merge takes seconds.
+    /// off the critical path: it usually returns at once, but the rebuild of a damaged run scans its sections.
     pub fn maintain(&self) -> Result<(), Error> {
         let paths = self.check_paths();
         let recovery = match self.writer.try_lock() {

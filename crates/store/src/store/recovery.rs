@@ -90,8 +90,7 @@ impl Store {
                     }
                 }
                 // Unreadable blocks are not in the page cache, so there is nothing to rewrite.
-                None => unreadable
-                    .push((record.location, (record.entry.anchor_slot, record.entry.report_hash))),
+                None => unreadable.push((record.location, record.entry.get_position())),
             }
             records.push(record);
             Ok(())

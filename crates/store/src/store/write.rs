@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use super::Store;
 use super::read::select_current;
+use super::recent_reports::RecentReports;
 use super::recovery::UnfinishedSection;
 use crate::append_file::AppendFile;
 use crate::directory::{IDENTITY_FILE, SECTIONS, allow_absent};
@@ -29,6 +30,8 @@ pub struct Writer {
     next_section: u32,
     /// The content of `identity`, and the start of each new section.
     header: Header,
+    /// Absent until the index is complete.
+    recent_reports: Option<RecentReports>,
 }
 
 struct ActiveSection {
@@ -56,6 +59,7 @@ impl Writer {
             active: None,
             next_section,
             header,
+            recent_reports: None,
         }
     }
 
@@ -133,12 +137,21 @@ impl Store {
         let mut writer = self.writer.lock();
         self.finish_recovery(&mut writer)?;
 
+        if writer.recent_reports.is_none() && self.is_indexed() {
+            writer.recent_reports = Some(RecentReports::new(self.get_anchor_slots().end));
+        }
+        let is_new = |record: &Record| {
+            (writer.recent_reports.as_ref())
+                .is_some_and(|recent| recent.is_new(record.entry.get_position()))
+        };
         let (mut new_records, mut superseded) = (Vec::new(), Vec::new());
         let mut seen = BTreeSet::new();
         for record in records {
             let shard_index = record.shard.as_ref().map(|shard| shard.index);
             if seen.insert((record.entry.report_hash, shard_index))
-                && (duplicates == Duplicates::Keep || !self.is_stored(record, &mut superseded))
+                && (duplicates == Duplicates::Keep
+                    || is_new(record)
+                    || !self.is_stored(record, &mut superseded))
             {
                 new_records.push(record);
             }
@@ -179,6 +192,9 @@ impl Store {
             .filter(|record| self.is_backfilled(record.entry.anchor_slot, first_anchor_slot));
         section.backfilled_len += backfilled.map(StoredRecord::get_encoded_len).sum::<u64>();
         self.index.insert(&stored);
+        if let Some(recent) = &mut writer.recent_reports {
+            stored.iter().for_each(|record| recent.insert(record.entry.get_position()));
+        }
         superseded.into_iter().for_each(|location| self.damage.lock().remove(location));
         Ok(())
     }
@@ -197,8 +213,7 @@ impl Store {
     /// Returns whether an intact copy of `record` is stored, and adds damaged ones to `superseded`.
     fn is_stored(&self, record: &Record, superseded: &mut Vec<Location>) -> bool {
         // A lookup that fails costs only a duplicate, so it does not stop the append.
-        let position = (record.entry.anchor_slot, record.entry.report_hash);
-        let rows = self.index.get_rows(position).unwrap_or_default();
+        let rows = self.index.get_rows(record.entry.get_position()).unwrap_or_default();
         let shard_index = record.shard.as_ref().map(|shard| shard.index);
         if shard_index.is_none() {
             if rows.iter().any(|row| matches!(self.read_head(row.location), Ok(Some(_)))) {

@@ -17,13 +17,17 @@ pub const DIRECTORY: &str = "/data";
 pub const TUNING: Tuning = Tuning {
     flush_records: 8,
     max_run_records: 4096,
+    merge_step_rows: 1 << 20,
+    max_memory_records: 4096,
     section_bytes: 1 << 20,
     direct_record_bytes: 32 << 10,
     max_write_duration: Duration::MAX,
 };
 
 /// Makes about one in ten records of [`create_record`] large, so that both kinds of append occur.
-pub const DIRECT_TUNING: Tuning = Tuning { direct_record_bytes: 4500, ..TUNING };
+/// Each merge takes several steps.
+pub const DIRECT_TUNING: Tuning =
+    Tuning { direct_record_bytes: 4500, merge_step_rows: 70, ..TUNING };
 
 pub fn create_config() -> StoreConfig {
     let identity = Identity { network_id: [1; 32], validator_key: [2; 32] };

@@ -11,6 +11,7 @@ mod event_files;
 mod expired_roots;
 mod expiry;
 mod fixture;
+mod long_history;
 mod missing;
 mod overlap;
 mod rebuild;
