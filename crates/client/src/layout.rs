@@ -2,7 +2,9 @@
 
 use bytes::Bytes;
 use coreguard_coding::Code;
-use coreguard_protocol::{ChainView, Network, NetworkId, Package, SEGMENT_LEN, SigningKey, Slot};
+use coreguard_protocol::{
+    ChainView, CoreBudget, Network, NetworkId, Package, SEGMENT_LEN, SigningKey, Slot,
+};
 use coreguard_refine::{Program, Transposition, has_overlapping_shards};
 use coreguard_runtime::{Pool, run_blocking};
 
@@ -25,7 +27,13 @@ impl Work {
         let is_listed =
             epoch.roster().code_hashes.contains(&Program::PublishTransposed.code_hash());
         let transposed = is_listed.then(|| self.transpose(chain.parameters().code()));
-        transposed.flatten().unwrap_or_else(|| self.clone())
+        // Its bundle is a little longer, and a core's budget counts the exports as well.
+        let budget = CoreBudget::new(chain.parameters(), epoch.roster());
+        let is_within_budget = |(_, package): &(Self, Package)| {
+            let data_len = package.max_bundle_len() + package.export_count() * SEGMENT_LEN;
+            budget.get_charged_len(data_len, 0) <= budget.bytes_per_slot as usize
+        };
+        transposed.flatten().filter(is_within_budget).map_or_else(|| self.clone(), |(work, _)| work)
     }
 
     /// Returns the package that `entry` names, if `key` has signed it from this work in either layout.
@@ -46,7 +54,7 @@ impl Work {
         network: &Network,
         predicate: impl Fn(&Self) -> bool,
     ) -> Option<Self> {
-        let transpose = || self.transpose(network.parameters().code()).filter(&predicate);
+        let transpose = || Some(self.transpose(network.parameters().code())?.0).filter(&predicate);
         Some(self.clone()).filter(&predicate).or_else(transpose)
     }
 
@@ -61,12 +69,8 @@ impl Work {
         (is_plain && file_len >= MIN_TRANSPOSED_LEN).then_some(file_len)
     }
 
-    /// Returns whether [`Self::select_layout`] has changed the layout of this work.
-    pub fn is_transposed(&self) -> bool {
-        self.template.items[0].code_hash == Program::PublishTransposed.code_hash()
-    }
-
-    fn transpose(&self, code: Code) -> Option<Self> {
+    /// Returns the transposed work, and one of its packages.
+    fn transpose(&self, code: Code) -> Option<(Self, Package)> {
         let file_len = self.find_large_file_len()?;
         // The package's length depends on neither the payload's content nor that of the extrinsics.
         let (_, placeholder) =
@@ -75,7 +79,7 @@ impl Work {
         let layout = Transposition::new(code, file_len, package_len)?;
         let data = layout.transpose_file(&self.extrinsics, package_len);
         let (work, package) = self.replace_input(&layout.to_payload(), data.into())?;
-        has_overlapping_shards(&package, code).then_some(work)
+        has_overlapping_shards(&package, code).then_some((work, package))
     }
 
     /// Returns the transposed work with this input, and one of its packages, unless it exceeds a limit.

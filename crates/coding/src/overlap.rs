@@ -23,14 +23,9 @@ impl Code {
             0
         }
     }
-
-    /// Returns `segment_shards` without their overlap with `bundle_shard`.
-    pub fn omit_overlap(&self, bundle_shard: &[u8], segment_shards: Bytes) -> Bytes {
-        segment_shards.slice(self.measure_overlap(bundle_shard, &segment_shards)..)
-    }
 }
 
-/// The inverse of [`Code::omit_overlap`], for segment shards of `expected_len` bytes. The arguments
+/// Returns the `expected_len` bytes of segment shards whose overlap `received` may omit. The arguments
 /// may be untrusted, and the result must be verified as any other shard.
 pub fn restore_overlap(bundle_shard: &[u8], received: Bytes, expected_len: usize) -> Bytes {
     let omitted_len = expected_len.saturating_sub(received.len());

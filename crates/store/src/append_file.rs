@@ -49,8 +49,8 @@ pub struct AppendFile {
     unprefilled_append_count: u32,
     /// The end of the zeros after `len`.
     prefilled_len: u64,
-    /// The end of a failed append that may have left bytes after `len`.
-    failed_end: Option<u64>,
+    /// Whether a failed append may have left bytes after `len`, or a tail copy.
+    has_failed: bool,
     /// Kept between direct appends, so that its pages stay mapped.
     direct_buffer: Vec<u8>,
     /// Present unless every append is padded.
@@ -68,7 +68,7 @@ impl AppendFile {
             get_max_padding_len: |_| DIRECT_ALIGNMENT,
             unprefilled_append_count: 0,
             prefilled_len: len,
-            failed_end: None,
+            has_failed: false,
             direct_buffer: Vec::new(),
             tail_copy: None,
         }
@@ -159,16 +159,16 @@ impl AppendFile {
         self.sync_append(write, end, end)
     }
 
-    /// If the last block is unreadable, a partial write or truncation of it would fail too, so `len`
-    /// moves to the next one. Readers skip the gap as they skip damage.
-    ///
-    /// The block may also have the start of a failed append's frame, and may become readable again.
-    /// A reader then jumps to the end of that frame, so no later data may precede `failed_end`.
-    fn skip_unreadable_tail(&mut self) {
+    /// If the last block is unreadable, a partial write or truncation of it would fail too, so this
+    /// writes all of it again from memory.
+    fn restore_unreadable_tail(&self) -> Result<(), Error> {
         let tail_len = get_misalignment(self.len);
-        if tail_len > 0 && self.file.read_direct(self.len - tail_len as u64, tail_len).is_err() {
-            let end = self.len.max(self.failed_end.unwrap_or(0));
-            self.len = end.next_multiple_of(DIRECT_ALIGNMENT as u64);
+        let start = self.len - tail_len as u64;
+        match &self.tail_copy {
+            Some(copy) if tail_len > 0 && self.file.read_direct(start, tail_len).is_err() => {
+                copy.write_original(&self.file, start)
+            }
+            _ => Ok(()),
         }
     }
 
@@ -177,7 +177,7 @@ impl AppendFile {
         let start = self.len;
         // A file system that compresses stores zeros as a hole, which needs no space.
         self.append_direct(len, |data, _| data.resize(data.len() + len, 0xff))?;
-        (self.len, self.failed_end) = (start, Some(start));
+        (self.len, self.has_failed) = (start, true);
         self.unprefilled_append_count = 0;
         self.trim()
     }
@@ -192,7 +192,7 @@ impl AppendFile {
         if let Err(error) = write.and_then(|()| self.file.sync()) {
             // The page cache may hold bytes that the disk lacks. If this fails too, the next
             // append repeats it, and recovery after a restart rewrites those bytes.
-            self.failed_end = Some(end);
+            self.has_failed = true;
             let _ = self.trim();
             return Err(error);
         }
@@ -202,16 +202,16 @@ impl AppendFile {
     }
 
     fn trim_after_failure(&mut self) -> Result<(), Error> {
-        if self.failed_end.is_some() { self.trim() } else { Ok(()) }
+        if self.has_failed { self.trim() } else { Ok(()) }
     }
 
-    /// Durably removes the bytes of a failed append. Unlike [`Self::trim`], it needs no write.
+    /// Durably removes the bytes of a failed append. Unlike [`Self::trim`], it needs no write to a readable file.
     pub fn truncate_failed_append(&mut self) -> Result<(), Error> {
-        if self.failed_end.is_some() { self.truncate() } else { Ok(()) }
+        if self.has_failed { self.truncate() } else { Ok(()) }
     }
 
     fn truncate(&mut self) -> Result<(), Error> {
-        self.skip_unreadable_tail();
+        self.restore_unreadable_tail()?;
         self.prefilled_len = self.len;
         self.file.set_len(self.len)?;
         self.file.sync()
@@ -221,13 +221,13 @@ impl AppendFile {
     pub fn trim(&mut self) -> Result<(), Error> {
         self.truncate()?;
         if let Some(copy) = &self.tail_copy
-            && self.failed_end.is_some()
+            && self.has_failed
             && self.len > 0
         {
             copy.erase_next(&self.file)?;
             self.file.sync()?;
         }
-        self.failed_end = None;
+        self.has_failed = false;
         Ok(())
     }
 }

@@ -1,7 +1,7 @@
 //! Reads a section through its tail copies, where a power loss has destroyed the blocks that they copy.
 //!
-//! The blocks are never written back. The disk may be read-only, and the rest of such a block may hold
-//! acknowledged records that a temporary read error hides.
+//! A block cannot always be written back. The disk may be read-only, and the rest of the block may hold
+//! acknowledged records, which a temporary read error may hide.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -20,7 +20,7 @@ use crate::{Error, File};
 #[derive(Clone, Default)]
 pub struct RestoredTails {
     /// What reads return in place of the file's content, by the offset of a block.
-    blocks: BTreeMap<u64, Bytes>,
+    pub blocks: BTreeMap<u64, Bytes>,
     /// The offset and the encoding of each copy in use.
     pub copies: Vec<(u64, Bytes)>,
     /// Whether the rest of a restored block is unreadable, and reads as zeros.

@@ -63,6 +63,13 @@ impl TailCopy {
         file.write(&self.encode_frame(end), self.offsets[0] as u64)
     }
 
+    /// Writes the block at `offset` that this is a copy of, without a sync.
+    pub fn write_original(&self, file: &NamedFile, offset: u64) -> Result<(), Error> {
+        let mut block = self.tail.clone();
+        block.resize(DIRECT_ALIGNMENT, 0);
+        file.write(&block, offset)
+    }
+
     /// Erases the other copy, which may be that of a failed append, without a sync. It would otherwise
     /// replace the bytes of a later append that writes no copy.
     pub fn erase_next(&self, file: &NamedFile) -> Result<(), Error> {

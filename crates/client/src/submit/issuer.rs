@@ -30,19 +30,7 @@ impl Issuer<'_> {
         fallback_cores: &[CoreIndex],
     ) -> Result<VerifiedReceipt, SubmitError> {
         let work = &self.client.select_layout(self.work).await;
-        let result = Issuer { work, ..*self }.submit_on_cores(home_core, fallback_cores).await;
-        // Guarantors of 0.3.0 lack that program, and its bundle is a little longer.
-        let may_plain_layout_succeed = |error: &SubmitError| {
-            let reason = error.get_refusal().map(|refusal| refusal.reason);
-            error.is_final() && matches!(reason, Some(Reason::UnknownCode | Reason::Oversize))
-        };
-        if work.is_transposed() == self.work.is_transposed()
-            || !result.as_ref().is_err_and(may_plain_layout_succeed)
-        {
-            return result;
-        }
-        self.observer.reset();
-        Box::pin(self.submit_on_cores(home_core, fallback_cores)).await
+        Issuer { work, ..*self }.submit_on_cores(home_core, fallback_cores).await
     }
 
     async fn submit_on_cores(

@@ -188,7 +188,9 @@ impl<'a> Pusher<'a> {
             return self
                 .collect(&[validator], vec![self.distributor.assurer.assure(arrival).await?]);
         }
-        let parts = [shard.bundle_shard, shard.segment_shards, shard.justification];
+        let Shard { bundle_shard, mut segment_shards, justification } = shard;
+        self.distributor.omit_overlap(&holder, &bundle_shard, &mut segment_shards);
+        let parts = [bundle_shard, segment_shards, justification];
         let guarantee = [self.encoded_guarantee.clone()];
         let early_push = self.early_pushes.lock().remove(&holder);
         if let Some(EarlyPush { mut stream, part_count, .. }) = early_push {

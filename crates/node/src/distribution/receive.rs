@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use coreguard_coding::{HashedBundleShard, Shard};
+use coreguard_coding::{HashedBundleShard, Shard, restore_overlap};
 use coreguard_protocol::{
     Assurance, ChainView, CoreIndex, MAX_CLOCK_SKEW, Public, Reason, ReportGuarantee,
     WorkReportHash, codec, get_commitment, is_within_limits,
@@ -96,9 +96,12 @@ impl Assurer {
         let bundle_shard_len = commitment.code.bundle_shard_len(commitment.bundle_len);
         let _memory =
             request.reserve_memory(&self.shard_memory, commitment.get_shard_len()).await?;
+        let bundle_shard = request.receive_bytes(bundle_shard_len).await?;
+        let segment_shards_len = commitment.get_segment_shards_len();
+        let segment_shards = request.receive_bytes(segment_shards_len).await?;
         let shard = Shard {
-            bundle_shard: request.receive_bytes(bundle_shard_len).await?,
-            segment_shards: request.receive_bytes(commitment.get_segment_shards_len()).await?,
+            segment_shards: restore_overlap(&bundle_shard, segment_shards, segment_shards_len),
+            bundle_shard,
             justification: request.receive_bytes(MAX_JUSTIFICATION_LEN).await?,
         };
         request.receive_end().await?;
@@ -125,7 +128,8 @@ impl Assurer {
                 hash_early(bundle_shard.clone()),
                 request.receiver.receive(segment_shards_len)
             );
-            let segment_shards = segment_shards?;
+            let segment_shards =
+                restore_overlap(&bundle_shard, segment_shards?, segment_shards_len);
             let justification = request.receiver.receive(MAX_JUSTIFICATION_LEN).await?;
             Ok::<_, RequestError>((Shard { bundle_shard, segment_shards, justification }, hashed))
         };

@@ -43,7 +43,8 @@ fn count_overlapping_shards(code: Code, computed: &ComputedReport) -> usize {
     let has_overlap = |&index: &u16| {
         let shard = computed.shards.get_shard(index).unwrap();
         let (bundle_shard, full_len) = (&shard.bundle_shard, shard.segment_shards.len());
-        let remainder = code.omit_overlap(bundle_shard, shard.segment_shards.clone());
+        let remainder =
+            shard.segment_shards.slice(code.measure_overlap(bundle_shard, &shard.segment_shards)..);
         assert!(restore_overlap(bundle_shard, remainder.clone(), full_len) == shard.segment_shards);
         remainder.len() < full_len
     };

@@ -75,5 +75,6 @@ mod takeovers;
 mod threads;
 mod tickets;
 mod timer_lag;
+mod transposed_files;
 mod uncertified;
 mod upgrades;

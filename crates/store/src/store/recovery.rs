@@ -12,7 +12,7 @@ use super::damage::Damage;
 use super::write::Writer;
 use crate::aligned::DIRECT_ALIGNMENT;
 use crate::append_file::make_durable;
-use crate::directory::{INDEX, SECTIONS};
+use crate::directory::{INDEX, NamedFile, SECTIONS};
 use crate::sections::{Location, Sections};
 use crate::{Error, StoredRecord};
 
@@ -110,10 +110,25 @@ impl Store {
         Ok(UnfinishedSection { end, torn_records })
     }
 
+    /// Release 0.3.0 reads no tail copy of a section, so a destroyed block is written back if no other
+    /// record can be in it.
+    fn write_restored_tails(&self, file: &NamedFile, section: u32) -> Result<(), Error> {
+        let restored = &self.sections.initial_files[&section].restored_tails;
+        for (&offset, tail) in restored.blocks.iter().filter(|_| !restored.has_unreadable_block) {
+            let [start, end] = [tail.len(), DIRECT_ALIGNMENT]
+                .map(|len| Location::new(section, offset + len as u64));
+            if self.sections.read_first_records(start..end, 1)?.is_empty() {
+                file.write(tail, offset)?;
+            }
+        }
+        Ok(())
+    }
+
     /// Marks the torn records, and frees the zeros after the last record.
     fn finish_section(&self, section: &UnfinishedSection) -> Result<(), Error> {
         let (number, end) = (section.end.get_section(), section.end.get_offset());
         let file = self.sections.open_file(number)?;
+        self.write_restored_tails(&file, number)?;
         for record in &section.torn_records {
             // Recording the loss in the head keeps the guarantee, and survives restarts.
             let mut head = Vec::new();

@@ -43,6 +43,9 @@ fn a_destroyed_block_is_served_from_a_read_only_disk_and_after_later_sections() 
     assert_stored(&open_store(&disk), &records);
     disk.set_fault(None);
     append_and_maintain(&open_store(&disk), &create_records(50, 50)[10..]);
+    // Release 0.3.0 reads only the block itself.
+    disk.open(&path, false).unwrap().read_at(&mut byte, range.start).unwrap();
+    assert_eq!(byte, [1]);
     for has_index in [true, false] {
         if !has_index {
             list_files(&disk, "index").iter().for_each(|path| disk.remove(path).unwrap());
@@ -153,4 +156,23 @@ fn a_write_that_a_kill_has_cut_short_is_a_missing_shard_and_no_damage() {
     assert_stored(&store, [&records[0], &strip_shard(&records[1])]);
     assert_eq!(store.list_missing(0..1, |_, _| true).unwrap(), [(0, records[1].entry.report_hash)]);
     assert_eq!((store.take_damaged(), store.may_lack_records()), (Vec::new(), false));
+}
+
+/// The device fails reads and writes for a moment, and the failed write has destroyed the block.
+#[test]
+fn a_failed_append_after_an_unreadable_tail_leaves_nothing_and_loses_nothing() {
+    let disk = MemoryFileSystem::new(6);
+    let (store, first) = (open_store(&disk), create_sized_record(1, 900));
+    store.append(slice::from_ref(&first)).unwrap();
+    let ShardLocation { path, range, .. } = locate_shard(&disk, &first);
+    halt_after(&disk, 2);
+    store.append(&[2, 3, 4].map(|seed| create_sized_record(seed, 4000))).unwrap_err();
+    disk.make_block_unreadable(&path, range.start);
+    disk.set_fault(None);
+    let later = [5, 6, 7].map(|seed| create_sized_record(seed, 3500));
+    later.chunks(1).for_each(|batch| store.append(batch).unwrap());
+    disk.crash();
+    let store = open_store(&disk);
+    assert_stored(&store, later.iter().chain([&first]));
+    assert_eq!(list_all(&store).len(), 4);
 }
