@@ -125,7 +125,7 @@ def test_upgraded_network_transposes_once_the_desired_state_names_the_program(cl
     cluster.start(slot_ms=500, epoch_slots=10, rotation_slots=5, horizon_epochs=4)
     cluster.authority.kill()
     cluster.authority.wait()
-    cluster.binary, (old_node, *new_nodes) = BINARY, cluster.nodes
+    cluster.binary, new_nodes = BINARY, cluster.nodes[1:]
     # The schedule must outlast the upgrade.
     cluster.run_process([release, *cluster.get_authority_arguments()[:-1], 10, "--once"])
     for node in new_nodes:
@@ -143,19 +143,21 @@ def test_upgraded_network_transposes_once_the_desired_state_names_the_program(cl
     assert publish_next_file() == [2] * 6
 
     # Until then, the release opens the directory, with its packed entries.
+    (cluster.directory / "zeros").write_bytes(bytes(FILE_BYTES))
+    count_copies(cluster, cluster.nodes, lambda: publish_by_command(cluster, "zeros"))
     for _ in range(3):
         cluster.submit_file(cluster.create_file(500)).require_success()
-    node, stored_count = new_nodes[0], old_node.get_metric("store_records")
-    node.stop(signal.SIGTERM)
-    node.start(release)
-    cluster.wait_until_ready([node])
-    assert node.get_metrics("store_records", "restored_bytes_total", "store_damaged_records") == {
-        "store_records": stored_count,
-        "restored_bytes_total": 0,
-        "store_damaged_records": 0,
-    }
-    upgrade_node(node)
-    cluster.wait_until_ready([node])
+    cluster.sleep_slots(2)
+    for node in new_nodes[:2]:
+        node.stop(signal.SIGTERM)
+        node.start(release)
+        cluster.wait_until_ready([node])
+        metrics = "store_records", "restored_bytes_total", "store_damaged_records"
+        assert list(node.get_metrics(*metrics).values()) == [5, 0, 0]
+        upgrade_node(node)
+        cluster.wait_until_ready([node])
+    versions = [(each.data_directory / "identity").read_bytes()[19] for each in new_nodes]
+    assert versions == [1] * 5
 
     cluster.write_desired_state(ALL_PROGRAMS)
     assert wait_until(lambda: publish_next_file() == [2] + [1] * 5, 120, 3)

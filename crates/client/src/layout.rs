@@ -31,7 +31,9 @@ impl Work {
         let budget = CoreBudget::new(chain.parameters(), epoch.roster());
         let is_within_budget = |(_, package): &(Self, Package)| {
             let data_len = package.max_bundle_len() + package.export_count() * SEGMENT_LEN;
-            budget.get_charged_len(data_len, 0) <= budget.bytes_per_slot as usize
+            // Its report is shorter than the package.
+            budget.get_charged_len(data_len, package.encoded().len())
+                <= budget.bytes_per_slot as usize
         };
         transposed.flatten().filter(is_within_budget).map_or_else(|| self.clone(), |(work, _)| work)
     }

@@ -142,7 +142,7 @@ fn file_that_fits_the_core_budget_only_in_the_plain_layout_is_still_published() 
         let package = Package::decode(&signed.encoded).unwrap();
         let data_len = package.max_bundle_len() + package.export_count() * SEGMENT_LEN;
         list_program(cluster, |roster| {
-            let len = CoreBudget::new(&parameters, roster).get_charged_len(data_len, 0);
+            let len = CoreBudget::new(&parameters, roster).get_charged_len(data_len, 500);
             roster.set_bytes_per_slot(Some(len as u32));
         })
         .await;
