@@ -19,11 +19,13 @@ use tokio::sync::Mutex;
 /// A longer batch costs little less per signature, and may delay the last one.
 const BATCH_LEN: usize = 64;
 
+/// A report and the slot of its guarantee.
+type ReportKey = (WorkReportHash, Slot);
+
 /// The assurances of one call, which all its attempts share.
 #[derive(Default)]
 pub(super) struct ReceiptAssembler {
-    /// By report and guarantee slot.
-    reports: parking_lot::Mutex<BTreeMap<(WorkReportHash, Slot), Arc<Mutex<Report>>>>,
+    reports: parking_lot::Mutex<BTreeMap<ReportKey, Arc<Mutex<Report>>>>,
 }
 
 struct Report {

@@ -15,7 +15,7 @@ use tokio::{
     time::{Instant, timeout},
 };
 
-use super::{AttemptError, failover::SILENCE_TIMEOUT, observer::Observer};
+use super::{AttemptError, direct::upload_half, failover::SILENCE_TIMEOUT, observer::Observer};
 use crate::{Client, SignedPackage};
 
 /// What a running attempt reports.
@@ -44,6 +44,8 @@ pub(super) enum Route {
     RepeatedLead,
     /// Each guarantor gets its own copy (CE 252). This one shares its copy with those in `share_requests`.
     Direct { share_requests: mpsc::UnboundedReceiver<ValIndex>, aggregator: Option<ValIndex> },
+    /// The guarantor gets the half of the extrinsics with this index, and the rest from the others (CE 252).
+    Split { half_index: Option<usize> },
 }
 
 impl Client {
@@ -60,7 +62,7 @@ impl Client {
         let peer = guarantor.to_peer();
         let stream_kind = match route {
             Route::Lead | Route::RepeatedLead => kind::SUBMIT_AND_WATCH,
-            Route::Direct { .. } => kind::SUBMIT_DIRECT,
+            Route::Direct { .. } | Route::Split { .. } => kind::SUBMIT_DIRECT,
         };
         let stream = self.endpoint.open(&peer, stream_kind, TrafficClass::Critical).await?;
         let round_trip_time = self.endpoint.get_peer_state(&peer.id).rtt.unwrap_or_default();
@@ -106,14 +108,23 @@ impl Client {
         route: Route,
         upload_request: &Notify,
     ) -> coreguard_network::Result<()> {
-        if let Route::Direct { aggregator, .. } = route {
-            let header = codec::encode(&self.build_direct_header(package, aggregator));
+        let header = match route {
+            Route::Direct { aggregator, .. } => {
+                Some(self.build_direct_header(package, aggregator, false))
+            }
+            Route::Split { .. } => Some(self.build_direct_header(package, None, true)),
+            Route::Lead | Route::RepeatedLead => None,
+        };
+        if let Some(header) = header {
+            let header = codec::encode(&header);
             sender.send_all([header, package.encoded.clone()]).await?;
         } else {
             sender.send([&package.core.to_le_bytes()[..], &package.encoded].concat()).await?;
         }
-        if let Route::RepeatedLead = route {
-            upload_request.notified().await;
+        match route {
+            Route::RepeatedLead => upload_request.notified().await,
+            Route::Split { half_index } => return upload_half(sender, package, half_index).await,
+            Route::Lead | Route::Direct { .. } => {}
         }
         sender.begin_message(package.upload_len() - package.encoded.len()).await?;
         for extrinsic in &package.extrinsics {

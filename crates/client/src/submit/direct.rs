@@ -1,21 +1,23 @@
-//! What a client needs to send a small package to all three guarantors at once (CE 252).
+//! What a client needs to send a package to all three guarantors at once (CE 252).
 //! `journal/direct-path.md` has the measurements.
 
 use std::{
     collections::{BTreeMap, VecDeque},
+    ops::RangeInclusive,
     time::Duration,
 };
 
-use coreguard_network::get_transfer_time;
+use coreguard_network::{PeerId, SendHalf, TrafficClass, get_transfer_time};
 use coreguard_protocol::{
     Package, Public, ReportGuarantee, ValIndex, VerifiedGuarantee,
     codec::Encode,
-    messages::{DirectHeader, MAX_GUARANTEE_LEN, MAX_OFFERED_PARENTS},
+    messages::{DirectHeader, MAX_GUARANTEE_LEN, MAX_OFFERED_PARENTS, PART_LEN},
 };
 use jam_types::VALS_PER_CORE;
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
+use super::failover::UploadPlan;
 use crate::{Client, SignedPackage};
 
 /// The most time that the three copies may occupy the uplink: 1.25 MB each at 500 Mbit/s. The two
@@ -23,6 +25,10 @@ use crate::{Client, SignedPackage};
 const MAX_UPLOAD_TIME: Duration = Duration::from_millis(60);
 /// On a faster link, trips are short, and the copies cost the builder more CPU time than they save.
 const MAX_DIRECT_LEN: usize = 2 << 20;
+/// The times on the uplink for which an upload is split. A shorter one gains nothing from a second path.
+/// For a longer one the uplink is the limit, and only a lead can pass it on after a rotation.
+const SPLIT_UPLOAD_TIMES: RangeInclusive<Duration> =
+    Duration::from_millis(20)..=Duration::from_millis(450);
 /// A guarantor finds an older parent in its own store.
 const RECENT_GUARANTEE_COUNT: usize = 64;
 
@@ -88,15 +94,13 @@ impl DirectAttempts {
         }
     }
 
-    /// Notes that the attempt at `guarantor` is late or has ended. Returns whether it was running.
-    pub fn handle_failure(&mut self, guarantor: ValIndex) -> bool {
-        let was_running = self.running.remove(&guarantor).is_some();
-        if was_running {
+    /// Notes that the attempt at `guarantor` is late or has ended.
+    pub fn handle_failure(&mut self, guarantor: ValIndex) {
+        if self.running.remove(&guarantor).is_some() {
             self.admitted.retain(|&other| other != guarantor);
             self.failed.push(guarantor);
             self.request_shares();
         }
-        was_running
     }
 
     fn request_shares(&mut self) {
@@ -112,10 +116,23 @@ impl DirectAttempts {
 }
 
 impl Client {
-    /// Returns whether a package of `upload_len` bytes is sent to each member of `group`.
-    pub(super) fn is_sent_directly(&self, upload_len: usize, group: &[Public]) -> bool {
-        self.is_short_upload(upload_len)
-            && group.iter().all(|key| self.outdated_guarantors.get_time(key).is_none())
+    /// Returns how a package of `upload_len` bytes is first sent to `group`. A split upload fails with
+    /// any member, so it needs all three to be connected and prompt.
+    pub(super) fn select_upload_plan(&self, upload_len: usize, group: &[Public]) -> UploadPlan {
+        let is_healthy = |key: &Public| {
+            self.endpoint.get_peer_state(&PeerId(*key)).is_connected
+                && self.slow_guarantors.get_time(key).is_none()
+        };
+        let upload_time = get_transfer_time(upload_len, self.endpoint.get_send_rate_mbit());
+        if group.iter().any(|key| self.outdated_guarantors.get_time(key).is_some()) {
+            UploadPlan::Lead
+        } else if self.is_short_upload(upload_len) {
+            UploadPlan::Copies
+        } else if SPLIT_UPLOAD_TIMES.contains(&upload_time) && group.iter().all(is_healthy) {
+            UploadPlan::Halves
+        } else {
+            UploadPlan::Lead
+        }
     }
 
     pub(super) fn is_short_upload(&self, upload_len: usize) -> bool {
@@ -128,8 +145,37 @@ impl Client {
         &self,
         package: &SignedPackage,
         aggregator: Option<ValIndex>,
+        is_split: bool,
     ) -> DirectHeader {
         let parents = self.recent_guarantees.list_parents(package);
-        DirectHeader { core: package.core, parents, aggregator }
+        DirectHeader { core: package.core, parents, aggregator, is_split }
     }
+}
+
+/// Sends the bundle parts of half `half_index`, if any. The halves alternate, so that a guarantor hashes
+/// the extrinsics while they arrive.
+pub(super) async fn upload_half(
+    sender: &mut SendHalf,
+    package: &SignedPackage,
+    half_index: Option<usize>,
+) -> coreguard_network::Result<()> {
+    // In this class the two uploads take turns, so each leaves its guarantor time to forward two copies.
+    if half_index.is_some() {
+        sender.set_class(TrafficClass::Reads);
+    }
+    let (mut offset, mut half_lens) = (package.encoded.len(), [0; 2]);
+    for extrinsic in &package.extrinsics {
+        for part in extrinsic.chunks(PART_LEN) {
+            let index = usize::from(half_lens[1] < half_lens[0]);
+            if half_index == Some(index) {
+                sender.begin_message(size_of::<u32>() + part.len()).await?;
+                sender.write((offset as u32).encode().into()).await?;
+                sender.write(extrinsic.slice_ref(part)).await?;
+            }
+            half_lens[index] += part.len();
+            offset += part.len();
+        }
+    }
+    sender.finish();
+    Ok(())
 }

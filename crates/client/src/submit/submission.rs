@@ -67,6 +67,10 @@ pub(super) struct Submission<'a> {
     aggregator: Option<ValIndex>,
     /// The latest guarantee, for which the aggregator's assurances are verified.
     guarantee: watch::Sender<Option<VerifiedGuarantee>>,
+    /// Whether some guarantor has been sent all extrinsics, and may have shared them.
+    is_upload_offered: bool,
+    /// The guarantors whose latest attempt is on CE 252.
+    direct_keys: BTreeSet<Public>,
     update_sender: mpsc::Sender<(Public, Update)>,
     update_receiver: mpsc::Receiver<(Public, Update)>,
 }
@@ -97,6 +101,8 @@ impl<'a> Submission<'a> {
             direct_attempts: DirectAttempts::default(),
             aggregator: None,
             guarantee: watch::Sender::new(None),
+            is_upload_offered: false,
+            direct_keys: BTreeSet::new(),
             update_sender,
             update_receiver,
         }
@@ -215,15 +221,15 @@ impl<'a> Submission<'a> {
     fn set_group(&mut self, group: Vec<Guarantor>) {
         let keys: Vec<_> = group.iter().map(|guarantor| guarantor.validator.ed25519).collect();
         self.guarantors.extend(keys.iter().copied().zip(group));
-        let is_direct = self.client.is_sent_directly(self.package.upload_len(), &keys);
+        let upload_plan = self.client.select_upload_plan(self.package.upload_len(), &keys);
         self.direct_attempts = DirectAttempts::default();
-        self.failover.set_group(Instant::now(), keys, is_direct);
+        self.failover.set_group(Instant::now(), keys, upload_plan);
     }
 
     fn perform_actions(&mut self) -> Result<(), Refusal> {
         while let Some(action) = self.failover.poll_action(Instant::now()) {
             match action {
-                Action::Start(key) if self.abort_handles.is_empty() => {
+                Action::Start(key) if !self.is_upload_offered => {
                     self.start_attempt(key, Route::Lead)
                 }
                 Action::Start(key) => self.start_attempt(key, Route::RepeatedLead),
@@ -235,6 +241,10 @@ impl<'a> Submission<'a> {
                         Route::Direct { share_requests, aggregator: self.aggregator },
                     );
                 }
+                Action::StartSplit(key, half_index) => {
+                    self.start_attempt(key, Route::Split { half_index })
+                }
+                Action::Abort(key) => self.abort_handles[&key].abort(),
                 Action::ReportLate(key, lateness) => {
                     self.direct_attempts.handle_failure(self.guarantors[&key].index);
                     self.client.slow_guarantors.insert(key);
@@ -256,6 +266,11 @@ impl<'a> Submission<'a> {
         let (client, package, sender) = (self.client, self.package, self.update_sender.clone());
         let validator = self.guarantors[&key].validator.clone();
         let observer = self.observer;
+        self.is_upload_offered |= !matches!(route, Route::Split { .. });
+        match route {
+            Route::Direct { .. } | Route::Split { .. } => self.direct_keys.insert(key),
+            Route::Lead | Route::RepeatedLead => self.direct_keys.remove(&key),
+        };
         if self.registration.as_ref().is_some_and(Registration::has_running_parent) {
             self.early_attempts.insert(key);
         }
@@ -278,8 +293,8 @@ impl<'a> Submission<'a> {
                 Some(receipt)
             }
             (key, Err(mut error)) => {
-                let was_direct = self.direct_attempts.handle_failure(self.guarantors[&key].index);
-                if was_direct
+                self.direct_attempts.handle_failure(self.guarantors[&key].index);
+                if self.direct_keys.contains(&key)
                     && error
                         .get_refusal()
                         .is_some_and(|refusal| refusal.reason == Reason::Unsupported)

@@ -34,7 +34,7 @@ pub const GET_SEGMENTS: u8 = 148;
 pub const SUBMIT_AND_WATCH: u8 = 200;
 /// `-> DirectHeader`, `-> Work-Package`, `-> [Extrinsic]`, from a builder to each guarantor at once. Then
 /// `-> Validator Index` for each co-guarantor that the acceptor is to share the bundle with. The statuses
-/// are those of [`SUBMIT_AND_WATCH`] and `Assured`.
+/// are those of [`SUBMIT_AND_WATCH`] and `Assured`. A split upload has only `-> Bundle Part` after the package.
 pub const SUBMIT_DIRECT: u8 = 252;
 /// `-> Work-Package Hash`, from a builder, and then `<- len++[Assurance]` as assurers send them.
 /// An assurer sends `Work-Package Hash ++ Assurance` in a call of this kind, which has no reply.
@@ -120,7 +120,8 @@ pub const GET_FORMER_HOLDERS: u8 = 238;
 
 /// `-> SharePlan`, `-> Work-Package`, then what the plan says; `<- ReportSignature`.
 pub const SHARE_PACKAGE: u8 = 244;
-/// `-> Work-Package Hash`, then `-> Bundle Part` repeatedly, from the middle of a chain to its end.
+/// `-> Work-Package Hash`, then `-> Bundle Part` repeatedly, from the middle of a chain to its end, or
+/// from a guarantor that receives those parts of a split upload.
 pub const FORWARD_SHARE: u8 = 245;
 /// `-> Work-Package Hash ++ len++[Segments-Root ++ Segment Index]`, between co-guarantors. The reply
 /// is that of [`GET_SEGMENTS`], once the acceptor has fetched those imports of the package.

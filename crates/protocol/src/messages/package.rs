@@ -30,6 +30,9 @@ pub const MAX_COPY_REQUEST_LEN: usize = 33 + MAX_COPIED_IMPORTS * 34;
 /// The most guarantees of one [`DirectHeader`] that a guarantor uses.
 pub const MAX_OFFERED_PARENTS: usize = 8;
 
+/// The most bytes in one bundle part. Each hop delays a streamed bundle by one: 1 ms at 500 Mbit/s.
+pub const PART_LEN: usize = 64 << 10;
+
 /// A shard inside a larger message: CE 137's three messages, each with a length prefix.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct ShardParts([Bytes; 3]);
@@ -100,6 +103,8 @@ pub struct DirectHeader {
     pub parents: Vec<ReportGuarantee>,
     /// A validator near the builder, at which the builder has opened CE 255.
     pub aggregator: Option<ValIndex>,
+    /// Whether the builder divides the extrinsics between guarantors, which forward their bundle parts.
+    pub is_split: bool,
 }
 
 /// The first message of CE 134. The acceptor derives all of it again and refuses a difference.

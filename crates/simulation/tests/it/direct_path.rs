@@ -1,4 +1,4 @@
-//! A builder sends a small package to all three guarantors, and assembles its receipt (CE 252).
+//! A builder sends a package to all three guarantors, and assembles its receipt (CE 252).
 
 #![allow(clippy::unwrap_used, reason = "a panic fails the test")]
 
@@ -184,7 +184,12 @@ fn false_offered_guarantee_changes_no_report_and_refuses_no_package() {
             };
             let (child, client) = (cluster.prepare(0, work), cluster.create_client());
             let parents = vec![sign_guarantee(cluster, report).guarantee().clone()];
-            let header = codec::encode(&DirectHeader { core: 0, parents, aggregator: None });
+            let header = codec::encode(&DirectHeader {
+                core: 0,
+                parents,
+                aggregator: None,
+                is_split: false,
+            });
             let messages: [&[u8]; 3] =
                 [&header, &child.signed.encoded, &child.signed.extrinsics.concat()];
             let host = cluster.get_guarantors(0)[0];
@@ -215,4 +220,74 @@ fn package_that_would_arrive_after_a_rotation_goes_to_the_next_group() {
         }
         check_trips(send_time.elapsed(), 5);
     });
+}
+
+/// It occupies a link for about 100 ms, which is one `TRIP`.
+const SPLIT_LEN: usize = 6_000_000;
+
+fn prepare_large(cluster: &mut Cluster) -> Arc<TestPackage> {
+    let work = build_work(cluster, SPLIT_LEN);
+    cluster.prepare(0, work)
+}
+
+#[test]
+fn no_path_carries_more_than_half_of_a_large_package() {
+    run_distant(async |cluster, client| {
+        let builder = *cluster.list_clients().end();
+        // The whole package would take 600 ms on such a path.
+        for host in cluster.get_guarantors(0) {
+            cluster.network.set_path_rate(builder, host, 80);
+        }
+        let (package, kinds) = (prepare_large(cluster), record_kinds(cluster));
+        let latency = measure_latency(&client, &package).await;
+        assert!(
+            cluster
+                .get_guarantors(0)
+                .iter()
+                .all(|&host| cluster.observer.has_signed(host, &package))
+        );
+        assert!(!kinds.lock().contains(&kind::SUBMIT_AND_WATCH));
+        let (package, start) = (prepare_large(cluster), Instant::now());
+        submit_to(&client, cluster.get_guarantors(0)[0], &package.signed).await.unwrap();
+        assert!(latency + 2 * TRIP < start.elapsed(), "{latency:?} against {:?}", start.elapsed());
+    });
+}
+
+#[test]
+fn split_upload_moves_to_a_lead_after_any_fault_of_a_member() {
+    type Fault = fn(&mut Cluster, HostIndex);
+    fn rewrite_parts(cluster: &mut Cluster, host: HostIndex, rewrite: fn(Bytes) -> Option<Bytes>) {
+        cluster.get_host(host).behavior.lock().rewrite = Some(Box::new(move |context, message| {
+            let is_part = context.kind == kind::FORWARD_SHARE && context.message_index > 0;
+            if is_part { rewrite(message) } else { Some(message) }
+        }));
+    }
+    let faults: [(Fault, u32); 4] = [
+        // The lead's chain may then wait for the dead member too.
+        (|cluster, host| cluster.kill([host]), 28),
+        (
+            |cluster, host| {
+                rewrite_statuses(cluster, &[host], |_| Status::Refused(Reason::Overloaded.into()))
+            },
+            14,
+        ),
+        (
+            |cluster, host| {
+                rewrite_parts(cluster, host, |part| {
+                    Some([&part[..4], &vec![0; part.len() - 4]].concat().into())
+                })
+            },
+            22,
+        ),
+        // The others are late after a third of a slot without an advance.
+        (|cluster, host| rewrite_parts(cluster, host, |_| None), 48),
+    ];
+    for ((inject_fault, trip_count), position) in
+        faults.into_iter().flat_map(|fault| [(fault, 0), (fault, 1)])
+    {
+        run_distant(async |cluster, client| {
+            inject_fault(cluster, cluster.get_guarantors(0)[position]);
+            check_trips(measure_latency(&client, &prepare_large(cluster)).await, trip_count);
+        });
+    }
 }

@@ -1,7 +1,7 @@
 //! Decides which guarantors a package is sent to, and when. No I/O: time is an input.
 //!
-//! A small package goes to all members of a group at once. Otherwise, and for any retry, one attempt
-//! is healthy at a time. An attempt that becomes late keeps running, because it may still finish
+//! The first attempts may go to all members of a group at once. Otherwise, and for any retry, one
+//! attempt is healthy at a time. An attempt that becomes late keeps running, because it may still finish
 //! first, and the next guarantor is started beside it. `journal/failover.md` has the reasons for the
 //! rules and constants.
 
@@ -39,12 +39,26 @@ pub(super) enum Action {
     Start(Public),
     /// Send this guarantor its own copy of the package.
     StartDirect(Public),
+    /// Send this guarantor the half of the package with this index, or only its header.
+    StartSplit(Public, Option<usize>),
+    /// End the attempt without blame, because another part of its split upload has failed.
+    Abort(Public),
     /// Report that the attempt is late.
     ReportLate(Public, Lateness),
     /// End the attempt, whose upload is too slow to be worth its bandwidth.
     Cancel(Public),
     /// End all attempts: the guarantors would refuse these bytes again.
     Stop(Refusal),
+}
+
+/// How a package is first sent to a group. Every retry goes to a lead.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum UploadPlan {
+    Lead,
+    /// Each member gets all of it.
+    Copies,
+    /// The first two members get half each.
+    Halves,
 }
 
 /// What the attempts of a package amount to.
@@ -86,8 +100,10 @@ pub(super) struct Failover {
     first_status_deadline: Option<Instant>,
     is_first_attempt_unanswered: bool,
     is_paused: bool,
-    /// Whether the next attempts go to the whole group at once.
-    is_direct: bool,
+    /// The plan for the next attempts.
+    upload_plan: UploadPlan,
+    /// The members of a split upload, until two have all extrinsics or one has failed.
+    split_keys: Vec<Public>,
     /// Whether some guarantor has claimed to have all extrinsics.
     is_uploaded: bool,
     is_guaranteed: bool,
@@ -109,6 +125,8 @@ struct Attempt {
     release_deadline: Option<Instant>,
     is_late: bool,
     is_verifying: bool,
+    /// Whether it is part of a split upload, and has no status yet.
+    is_awaited: bool,
 }
 
 /// How a guarantor's earlier attempts ended.
@@ -139,7 +157,8 @@ impl Failover {
             first_status_deadline: None,
             is_first_attempt_unanswered: true,
             is_paused: false,
-            is_direct: false,
+            upload_plan: UploadPlan::Lead,
+            split_keys: Vec::new(),
             is_uploaded: false,
             is_guaranteed: false,
             is_window_closed: false,
@@ -147,12 +166,12 @@ impl Failover {
     }
 
     /// Sets the guarantors that new attempts go to. Running attempts continue, because the
-    /// outgoing group may sign for one more slot. If `is_direct`, the first attempts go to all of `group`.
-    pub(super) fn set_group(&mut self, now: Instant, group: Vec<Public>, is_direct: bool) {
+    /// outgoing group may sign for one more slot.
+    pub(super) fn set_group(&mut self, now: Instant, group: Vec<Public>, upload_plan: UploadPlan) {
         for attempt in self.attempts.values_mut() {
             attempt.release_deadline.get_or_insert(now + self.slot_duration);
         }
-        (self.group, self.is_direct) = (group, is_direct);
+        (self.group, self.upload_plan) = (group, upload_plan);
     }
 
     /// Compares the first attempt, which started at `start_time`, with the other guarantors. Its own
@@ -188,8 +207,14 @@ impl Failover {
         round_trip_time: Duration,
     ) {
         if let Some(attempt) = self.attempts.get_mut(&key) {
-            let Attempt { is_late, release_deadline, .. } = *attempt;
-            *attempt = Attempt { round_trip_time, is_late, release_deadline, ..Attempt::new(now) };
+            let Attempt { is_late, release_deadline, is_awaited, .. } = *attempt;
+            *attempt = Attempt {
+                round_trip_time,
+                is_late,
+                release_deadline,
+                is_awaited,
+                ..Attempt::new(now)
+            };
         }
     }
 
@@ -208,7 +233,7 @@ impl Failover {
                 attempt.find_slow_rate(now, progress.count, self.upload_len, self.stage_timeout)
             })
             .flatten();
-        attempt.last_message_time = now;
+        (attempt.last_message_time, attempt.is_awaited) = (now, false);
         if progress.stage > attempt.progress.stage {
             attempt.stage_start_time = now;
             // The guarantor has the bundle, so its earlier lateness no longer matters.
@@ -302,13 +327,9 @@ impl Failover {
     /// [`get_deadline`](Self::get_deadline).
     pub(super) fn poll_action(&mut self, now: Instant) -> Option<Action> {
         self.mark_late_attempts(now);
-        if self.is_direct && self.pending_actions.is_empty() {
-            let untried = self.get_candidates().filter(|(_, history)| history.is_none());
-            for key in Vec::from_iter(untried.map(|(key, _)| key)) {
-                self.attempts.insert(key, Attempt::new(now));
-                self.pending_actions.push_back(Action::StartDirect(key));
-                self.is_direct = false;
-            }
+        self.check_split_upload(now);
+        if self.pending_actions.is_empty() {
+            self.start_group(now);
         }
         self.pending_actions.pop_front().or_else(|| {
             let (key, _) = (self.get_candidates())
@@ -367,7 +388,51 @@ impl Failover {
             stage: self.stage_timeout,
             queue: self.stage_timeout.mul_f64(queue_factor),
             advancing_stage: (!is_confirmed).then_some(self.stage_timeout * 3),
-            first_status: self.first_status_deadline.filter(|_| self.is_first_attempt_unanswered),
+            first_status: match attempt.is_awaited {
+                true => {
+                    Some(attempt.start_time + FIRST_STATUS_TIMEOUT + attempt.round_trip_time * 2)
+                }
+                false => self.first_status_deadline.filter(|_| self.is_first_attempt_unanswered),
+            },
+        }
+    }
+
+    fn start_group(&mut self, now: Instant) {
+        let untried = self.get_candidates().filter(|(_, history)| history.is_none());
+        let keys = Vec::from_iter(untried.map(|(key, _)| key));
+        if keys.is_empty() {
+            return;
+        }
+        match std::mem::replace(&mut self.upload_plan, UploadPlan::Lead) {
+            UploadPlan::Copies => {
+                self.attempts.extend(keys.iter().map(|&key| (key, Attempt::new(now))));
+                self.pending_actions.extend(keys.into_iter().map(Action::StartDirect));
+            }
+            UploadPlan::Halves if keys == self.group => {
+                for (&key, half_index) in keys.iter().zip([Some(0), Some(1), None]) {
+                    self.attempts.insert(key, Attempt { is_awaited: true, ..Attempt::new(now) });
+                    self.pending_actions.push_back(Action::StartSplit(key, half_index));
+                }
+                self.split_keys = keys;
+            }
+            UploadPlan::Halves | UploadPlan::Lead => {}
+        }
+    }
+
+    /// Ends all attempts of a split upload once one is late or has failed, so that a lead takes over.
+    fn check_split_upload(&mut self, now: Instant) {
+        let attempts = self.split_keys.iter().filter_map(|key| self.attempts.get(key));
+        let complete = attempts.clone().filter(|attempt| attempt.progress.stage > Stage::Receiving);
+        if complete.count() >= SIGNER_COUNT || self.is_guaranteed {
+            self.split_keys.clear();
+        } else if attempts.filter(|attempt| !attempt.is_late).count() < self.split_keys.len() {
+            for key in std::mem::take(&mut self.split_keys) {
+                match self.attempts.remove(&key) {
+                    Some(attempt) if attempt.is_late => self.cancel_upload(now, key),
+                    Some(_) => self.pending_actions.push_back(Action::Abort(key)),
+                    None => {}
+                }
+            }
         }
     }
 
@@ -449,6 +514,7 @@ impl Attempt {
             release_deadline: None,
             is_late: false,
             is_verifying: false,
+            is_awaited: false,
         }
     }
 

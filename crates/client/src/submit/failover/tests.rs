@@ -34,7 +34,7 @@ impl Harness {
     }
 
     fn set_group(&mut self, indices: [u8; 3]) -> Vec<Action> {
-        self.failover.set_group(self.now, indices.map(get_key).into(), false);
+        self.failover.set_group(self.now, indices.map(get_key).into(), UploadPlan::Lead);
         self.poll_actions()
     }
 

@@ -8,7 +8,7 @@ use std::{ops::Range, sync::Arc};
 
 use bytes::{Buf, Bytes};
 use coreguard_network::ReceiveHalf;
-use coreguard_protocol::{BundlePrefix, Reason, Refusal, VerifiedBundle};
+use coreguard_protocol::{BundlePrefix, Reason, Refusal, VerifiedBundle, messages::PART_LEN};
 use coreguard_runtime::{Pool, run_blocking};
 use tokio::{sync::watch, time::timeout};
 
@@ -16,8 +16,6 @@ use crate::{
     guarantor::handle::Job, limits::Transfer, request::RequestError, timing::MESSAGE_TIMEOUT,
 };
 
-/// Each hop delays a streamed bundle by one part: 1 ms at 500 Mbit/s.
-pub const PART_LEN: usize = 64 << 10;
 /// Verifying this many bytes takes less time than a hand-over to another thread.
 const MAX_INLINE_VERIFIED_LEN: usize = 32 << 10;
 /// Exceeds the packets of a bundle, and bounds the memory that a source of tiny parts can use.

@@ -199,7 +199,8 @@ pub async fn announce_lens(
     pending().await
 }
 
-async fn receive_from_middle(
+/// Inserts the parts that `middle` forwards, until the last.
+pub async fn receive_from_middle(
     job: &Job,
     middle: ValIndex,
     writer: &BundleWriter<'_>,

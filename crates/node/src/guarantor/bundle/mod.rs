@@ -12,6 +12,7 @@
 //! | `sharing` | Sends the package and that upload to the co-guarantors |
 //! | `shares` | Reads such a share |
 //! | `chaining` | Passes a long share from one co-guarantor to the other |
+//! | `halves` | Exchanges the parts of an upload that the builder has split |
 //! | `source` | Lets uploads and shares of one package race |
 //! | `buffer` | Holds the bytes of one source, which are forwarded while they arrive |
 //! | `parents` | Finds the packages that the imports name, also while those are in flight |
@@ -23,6 +24,7 @@
 mod buffer;
 mod chaining;
 mod forwarding;
+mod halves;
 mod imports;
 mod offers;
 mod parents;

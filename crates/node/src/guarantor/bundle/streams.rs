@@ -58,7 +58,8 @@ impl Guarantor {
         self: &Arc<Self>,
         request: &mut Request,
     ) -> Result<(), RequestError> {
-        let DirectHeader { core, parents, aggregator } = request.receive(MAX_STATUS_LEN).await?;
+        let DirectHeader { core, parents, aggregator, is_split } =
+            request.receive(MAX_STATUS_LEN).await?;
         let package = Package::decode(&request.receive_bytes(MAX_PACKAGE_LEN).await?)?;
         let job = self.admit(core, package, Origin::Builder).await?;
         self.bundles.endpoint.reserve_connection(request.peer);
@@ -67,10 +68,9 @@ impl Guarantor {
         let Request { peer, sender, receiver, transfer, .. } = request;
         sender.set_class(TrafficClass::Critical);
         let cancellation = sender.watch_cancellation();
+        let role = if is_split { UploadRole::Split } else { UploadRole::Direct };
         let serve_builder = async {
-            self.bundles
-                .receive_upload(&job, *peer, transfer, receiver, UploadRole::Direct)
-                .await?;
+            self.bundles.receive_upload(&job, *peer, transfer, receiver, role).await?;
             tokio::join!(biased; self.bundles.receive_share_requests(&job, receiver), cancellation);
             Ok(())
         };

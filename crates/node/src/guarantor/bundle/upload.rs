@@ -4,6 +4,7 @@ use std::{ops::RangeInclusive, sync::Arc};
 
 use coreguard_network::{CANCELLED, ReceiveHalf};
 use coreguard_protocol::{Mappings, PeerId, ProvenSegment, Reason, ValIndex, codec};
+use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
@@ -34,6 +35,8 @@ pub enum UploadRole<'a> {
     },
     /// The builder sends the co-guarantors their own copies, and keeps its stream open.
     Direct,
+    /// The builder divides the upload between the guarantors.
+    Split,
 }
 
 impl BundleTransfer {
@@ -52,8 +55,10 @@ impl BundleTransfer {
                 .into());
         }
         let bundle = async {
-            let UploadRole::Lead { mappings, extrinsics } = role else {
-                return self.build_own_bundle(job, transfer, receiver).await;
+            let (mappings, extrinsics) = match role {
+                UploadRole::Lead { mappings, extrinsics } => (mappings, extrinsics),
+                UploadRole::Direct => return self.build_own_bundle(job, transfer, receiver).await,
+                UploadRole::Split => return self.build_split_bundle(job, transfer, receiver).await,
             };
             // The reader must not keep the bundle allocated.
             let _guard = scopeguard::guard((), |()| *extrinsics.lock() = None);
@@ -67,7 +72,7 @@ impl BundleTransfer {
             )
             .await
         };
-        if !self.race_source(job, sender, Some(transfer), bundle).await? {
+        if !self.race_source(job, sender, Some(transfer), bundle.boxed()).await? {
             receiver.stop(CANCELLED);
         }
         Ok(())

@@ -61,7 +61,10 @@ impl Target {
             }
             kind::SUBMIT_DIRECT => {
                 let parents = vec![guarantee.guarantee().clone()];
-                return vec![(core, parents).encode(), package.signed.encoded.to_vec()];
+                return vec![
+                    (core, parents, None::<u16>, false).encode(),
+                    package.signed.encoded.to_vec(),
+                ];
             }
             kind::WATCH_PACKAGE => package.hash().encode(),
             kind::GET_REPORT | kind::GET_ASSURANCE => guarantee.report_hash().encode(),
