@@ -101,11 +101,18 @@ impl Client {
             let batch: Vec<Assurance> = codec::decode(&message.ok()?).ok()?;
             remaining_count = remaining_count.checked_sub(batch.len().max(1))?;
             let guarantee = guarantees.wait_for(Option::is_some).await.ok()?.clone()?;
-            if let Some(receipt) =
-                observer.assembler.add_assurances(&self.schedule, &guarantee, batch).await
-            {
+            let receipt =
+                observer.assembler.add_assurances(&self.schedule, &guarantee, peer.id, batch);
+            if let Some(receipt) = receipt.await {
                 self.certified_reports.insert(receipt.guarantee());
                 return Some(receipt);
+            }
+            // Faulty assurers alone cannot send that many.
+            if observer.assembler.count_invalid(peer.id)
+                >= self.parameters().confirmation_threshold()
+            {
+                self.slow_guarantors.insert(peer.id.0);
+                return None;
             }
         }
     }

@@ -1,7 +1,7 @@
-//! Assembles a receipt from the assurances that the guarantors stream (CE 252).
+//! Assembles a receipt from the assurances that the guarantors and the aggregator stream (CE 252, 255).
 //!
 //! They are verified in batches while others are still in flight, so only the last batch delays the
-//! receipt. No guarantor has verified them, so an invalid one is dropped without blaming its sender.
+//! receipt. No sender has verified them, so an invalid one only puts its sender's others last.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -10,69 +10,99 @@ use std::{
 
 use coreguard_coding::run_with_threads;
 use coreguard_protocol::{
-    Assurance, ChainView, PartialReceipt, Schedule, Slot, VerifiedGuarantee, VerifiedReceipt,
-    WorkReportHash,
+    Assurance, ChainView, PartialReceipt, PeerId, Public, Schedule, Slot, VerifiedGuarantee,
+    VerifiedReceipt, WorkReportHash,
 };
 use coreguard_runtime::{Pool, run_blocking};
-use tokio::sync::Mutex;
+use parking_lot::Mutex;
 
 /// A longer batch costs little less per signature, and may delay the last one.
-const BATCH_LEN: usize = 64;
-
-/// A report and the slot of its guarantee.
-type ReportKey = (WorkReportHash, Slot);
+const MIN_BATCH_LEN: usize = 64;
+/// Bounds the time for which a batch of false assurances delays the valid ones.
+const MAX_BATCH_LEN: usize = 256;
 
 /// The assurances of one call, which all its attempts share.
 #[derive(Default)]
 pub(super) struct ReceiptAssembler {
-    reports: parking_lot::Mutex<BTreeMap<ReportKey, Arc<Mutex<Report>>>>,
+    /// By report and guarantee slot.
+    reports: Mutex<BTreeMap<(WorkReportHash, Slot), Arc<Report>>>,
+    /// By sender.
+    invalid_counts: Mutex<BTreeMap<Public, usize>>,
 }
 
 struct Report {
-    receipt: PartialReceipt,
-    /// In the order of their arrival. A validator can have several, of which some are false.
-    unverified: Vec<Assurance>,
+    /// Locked during a verification.
+    receipt: Arc<tokio::sync::Mutex<PartialReceipt>>,
+    /// With their senders. A validator can have several, of which some are false.
+    unverified: Mutex<Vec<(Public, Assurance)>>,
 }
 
 impl ReceiptAssembler {
-    /// Adds `assurances` of `guarantee`, and returns the receipt if they complete it.
+    /// Adds the `assurances` of `guarantee` from `sender`, and returns the receipt if they complete it.
     pub async fn add_assurances(
         &self,
         schedule: &Arc<Schedule>,
         guarantee: &VerifiedGuarantee,
+        sender: PeerId,
         assurances: Vec<Assurance>,
     ) -> Option<VerifiedReceipt> {
         let create_report = || {
-            let receipt = PartialReceipt::new(guarantee.clone());
-            Arc::new(Mutex::new(Report { receipt, unverified: Vec::new() }))
+            let receipt = Arc::new(PartialReceipt::new(guarantee.clone()).into());
+            Arc::new(Report { receipt, unverified: Mutex::default() })
         };
         let key = (guarantee.report_hash(), guarantee.slot());
         let report = self.reports.lock().entry(key).or_insert_with(create_report).clone();
-        let mut report = report.lock_owned().await;
-        report.unverified.extend(assurances);
-        while let Some(batch) = report.take_batch(schedule.parameters().quorum()) {
-            let schedule = schedule.clone();
+        report.unverified.lock().extend(assurances.into_iter().map(|entry| (sender.0, entry)));
+        let quorum = schedule.parameters().quorum();
+        loop {
+            let mut receipt = report.receipt.clone().lock_owned().await;
+            let Some(batch) = self.take_batch(&report, &receipt, sender.0, quorum) else {
+                return receipt.to_receipt(schedule);
+            };
+            let assurances = Vec::from_iter(batch.iter().map(|&(_, assurance)| assurance));
+            let owned_schedule = schedule.clone();
             // Waking helper threads costs more CPU time than a batch takes.
             let verify = move || {
-                run_with_threads(1, || report.receipt.add_assurances(&schedule, &batch));
-                report
+                run_with_threads(1, || receipt.add_assurances(&owned_schedule, &assurances));
+                receipt
             };
-            report = run_blocking(Pool::Short, verify).await;
+            let receipt = run_blocking(Pool::Short, verify).await;
+            for (sender, _) in batch.iter().filter(|(_, entry)| !receipt.contains(entry.validator))
+            {
+                *self.invalid_counts.lock().entry(*sender).or_default() += 1;
+            }
         }
-        report.receipt.to_receipt(schedule)
     }
-}
 
-impl Report {
-    /// Returns assurances of distinct validators, if they fill a batch or can complete the quorum.
-    fn take_batch(&mut self, quorum: usize) -> Option<Vec<Assurance>> {
-        let Self { receipt, unverified } = self;
-        unverified.retain(|assurance| !receipt.contains(assurance.validator));
+    pub fn count_invalid(&self, sender: PeerId) -> usize {
+        self.invalid_counts.lock().get(&sender.0).copied().unwrap_or(0)
+    }
+
+    /// Returns assurances of distinct validators, if they fill a batch or can complete the quorum. It
+    /// leaves those of a sender of invalid ones to that sender, so that `caller` returns to its stream.
+    fn take_batch(
+        &self,
+        report: &Report,
+        receipt: &PartialReceipt,
+        caller: Public,
+        quorum: usize,
+    ) -> Option<Vec<(Public, Assurance)>> {
+        let (mut unverified, invalid_counts) =
+            (report.unverified.lock(), self.invalid_counts.lock());
+        unverified.retain(|(_, entry)| !receipt.contains(entry.validator));
+        unverified.sort_by_key(|(sender, _)| invalid_counts.get(sender));
         let deficit = quorum.saturating_sub(receipt.assurance_count());
-        let mut validators = BTreeSet::from_iter(unverified.iter().map(|entry| entry.validator));
-        (deficit > 0 && validators.len() >= deficit.min(BATCH_LEN)).then(|| {
-            let batch = unverified.extract_if(.., |entry| validators.remove(&entry.validator));
-            batch.take(deficit).collect()
+        let is_eligible = |(sender, _): &(Public, Assurance)| {
+            *sender == caller || !invalid_counts.contains_key(sender)
+        };
+        let mut validators = BTreeSet::from_iter(
+            unverified.iter().filter(|entry| is_eligible(entry)).map(|(_, entry)| entry.validator),
+        );
+        (deficit > 0 && validators.len() >= deficit.min(MIN_BATCH_LEN)).then(|| {
+            let batch = unverified.extract_if(.., |entry| {
+                is_eligible(entry) && validators.remove(&entry.1.validator)
+            });
+            batch.take(deficit.min(MAX_BATCH_LEN)).collect()
         })
     }
 }

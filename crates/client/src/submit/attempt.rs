@@ -4,7 +4,7 @@ use std::{future::pending, time::Duration};
 
 use coreguard_network::{ReceiveHalf, SendHalf, TrafficClass};
 use coreguard_protocol::{
-    Certificate, ChainView, Reason, Refusal, ReportGuarantee, ValIndex, Validator,
+    Certificate, ChainView, PeerId, Reason, Refusal, ReportGuarantee, ValIndex, Validator,
     VerifiedGuarantee, VerifiedReceipt, WorkReport, codec,
     messages::{MAX_STATUS_LEN, Progress, Stage, Status, kind},
 };
@@ -85,7 +85,7 @@ impl Client {
         let is_expected = |report: &WorkReport| package.matches_report(report);
         let result = tokio::select! {
             biased;
-            result = self.receive_statuses(receiver, is_expected, observer, &report_update) => result,
+            result = self.receive_statuses(peer.id, receiver, is_expected, observer, &report_update) => result,
             never = upload => never,
         };
         if let Err(AttemptError::Refused(Refusal { reason: Reason::AnchoredBeforeStart, .. })) =
@@ -142,6 +142,7 @@ impl Client {
     /// Follows the statuses of CE 200, 201 or 252 to the receipt of a report that `is_expected`.
     pub(super) async fn receive_statuses<F: Future<Output = ()>>(
         &self,
+        guarantor: PeerId,
         mut receiver: ReceiveHalf,
         is_expected: impl Fn(&WorkReport) -> bool,
         observer: &Observer<'_>,
@@ -184,8 +185,12 @@ impl Client {
                         ))
                     })?;
                     report_update(Update::Assured(assurance_count)).await;
-                    let receipt =
-                        observer.assembler.add_assurances(&self.schedule, guarantee, batch);
+                    let receipt = observer.assembler.add_assurances(
+                        &self.schedule,
+                        guarantee,
+                        guarantor,
+                        batch,
+                    );
                     if let Some(receipt) = receipt.await {
                         self.certified_reports.insert(receipt.guarantee());
                         return Ok(receipt);

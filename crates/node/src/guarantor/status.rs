@@ -1,12 +1,13 @@
 //! What a builder is told about its package (CE 200, 201 and 252).
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, mem::replace, pin::pin, sync::Arc, time::Duration};
 
 use coreguard_network::SendHalf;
 use coreguard_protocol::{
     Certificate, Reason, Refusal, VerifiedGuarantee, codec,
     messages::{Stage, Status},
 };
+use futures::FutureExt;
 use tokio::time::{sleep, timeout_at};
 
 use super::{handle::Job, job::JobState};
@@ -46,11 +47,14 @@ pub async fn report_status(
         sender
             .send(codec::encode(&Status::Guaranteed(Box::new(guarantee.guarantee().clone()))))
             .await?;
-        if assembler == Assembler::Builder {
-            stream_assurances(job, sender).await?;
-            report_progress_during(job, sender, sleep(BUILDER_VERIFICATION_TIMEOUT)).await?;
-        }
-        let outcome = report_progress_during(job, sender, certify(chain, job, guarantee)).await?;
+        let certification = certify(chain, job, &guarantee);
+        let outcome = match assembler {
+            Assembler::Guarantor => report_progress_during(job, sender, certification).await?,
+            Assembler::Builder => {
+                let fallback = wait_for_builder(chain, job, &guarantee).then(|()| certification);
+                stream_assurances_during(job, sender, fallback).await?
+            }
+        };
         Ok::<_, RequestError>(outcome.map_or_else(Status::Refused, Status::Available))
     };
     let last_status = timeout_at(job.deadline, report).await??;
@@ -59,38 +63,54 @@ pub async fn report_status(
     Ok(())
 }
 
-/// Sends the assurances that this guarantor collects, until it knows a quorum or its scatter has ended.
-/// It then adds those of the co-guarantors, which the builder may not reach.
-async fn stream_assurances(job: &Job, sender: &mut SendHalf) -> Result<(), RequestError> {
-    let (mut assurances, mut sent_count) = (job.collector.subscribe(), 0);
+/// Sends the assurances that this guarantor collects, until `work` ends. At the first quorum it adds those
+/// of the co-guarantors, which the builder may not reach.
+async fn stream_assurances_during<T>(
+    job: &Job,
+    sender: &mut SendHalf,
+    work: impl Future<Output = T>,
+) -> Result<T, RequestError> {
+    let (mut work, mut assurances) = (pin!(work), job.collector.subscribe());
+    let (mut sent_count, mut is_quorum_sent) = (0, false);
     loop {
         let next_batch = async {
             tokio::select! {
                 biased;
-                _ = assurances.wait_for(|set| set.has_quorum() || set.collected().len() > sent_count) => false,
-                _ = job.wait_for(find_scatter_result) => true,
+                output = &mut work => Some(output),
+                _ = assurances.wait_for(|set| set.has_quorum() && !is_quorum_sent || set.collected().len() > sent_count) => None,
             }
         };
-        let has_ended = report_progress_during(job, sender, next_batch).await?;
-        let (batch, is_last) = {
+        if let Some(output) = report_progress_during(job, sender, next_batch).await? {
+            return Ok(output);
+        }
+        let batch = {
             let set = job.collector.borrow();
             let (sent, unsent) = set.collected().split_at(sent_count);
             sent_count += unsent.len();
-            match has_ended || set.has_quorum() {
-                false => (unsent.to_vec(), false),
-                true => {
-                    let sent =
-                        BTreeSet::from_iter(sent.iter().map(|assurance| assurance.validator));
-                    let known = set.list().map(|(assurance, _)| assurance);
-                    (known.filter(|assurance| !sent.contains(&assurance.validator)).collect(), true)
-                }
+            if set.has_quorum() && !replace(&mut is_quorum_sent, true) {
+                let sent = BTreeSet::from_iter(sent.iter().map(|assurance| assurance.validator));
+                let known = set.list().map(|(assurance, _)| assurance);
+                known.filter(|assurance| !sent.contains(&assurance.validator)).collect()
+            } else {
+                unsent.to_vec()
             }
         };
         sender.send(codec::encode(&Status::Assured(batch))).await?;
-        if is_last {
-            return Ok(());
-        }
         sleep(ASSURANCE_STREAM_INTERVAL).await;
+    }
+}
+
+/// Returns once the builder should have verified a quorum, or cannot. False assurances from a
+/// co-guarantor suppress pushes until they are verified here, so a sample of those is at once.
+async fn wait_for_builder(chain: &Arc<Chain>, job: &Job, guarantee: &VerifiedGuarantee) {
+    let mut assurances = job.collector.subscribe();
+    tokio::select! {
+        biased;
+        _ = assurances.wait_for(|set| set.has_quorum()) => {}
+        _ = job.wait_for(find_scatter_result) => return,
+    }
+    if job.collector.verify_forwarded_sample(chain, guarantee).await {
+        sleep(BUILDER_VERIFICATION_TIMEOUT).await;
     }
 }
 
@@ -107,7 +127,7 @@ fn find_scatter_result(state: &JobState) -> Option<Result<(), Refusal>> {
 async fn certify(
     chain: &Arc<Chain>,
     job: &Job,
-    guarantee: VerifiedGuarantee,
+    guarantee: &VerifiedGuarantee,
 ) -> Result<Certificate, Refusal> {
     let scatter_failure = async {
         let result = job.wait_for(find_scatter_result).await;
@@ -119,7 +139,7 @@ async fn certify(
     };
     tokio::select! {
         biased;
-        certificate = job.collector.certify(chain, &guarantee) => Ok(certificate),
+        certificate = job.collector.certify(chain, guarantee) => Ok(certificate),
         refusal = scatter_failure => Err(refusal),
     }
 }
@@ -129,7 +149,7 @@ async fn report_progress_during<T>(
     sender: &mut SendHalf,
     work: impl Future<Output = T>,
 ) -> Result<T, RequestError> {
-    let mut work = std::pin::pin!(work);
+    let mut work = pin!(work);
     loop {
         // Jobs that wait for a quorum in an outage must not multiply the number of messages. Before
         // that, silence would make the builder start the same work elsewhere.

@@ -280,6 +280,24 @@ fn rotation_to_a_dead_group_waits_for_no_timeout() {
 }
 
 #[test]
+fn chain_leaves_a_pair_with_a_slow_member() {
+    run_chain(async |cluster, mut rollup| {
+        let options = ChainOptions { fallback_cores: vec![2], ..Default::default() };
+        let mut chain = start_chain(cluster, options).await;
+        let [dead, slow, _] = cluster.get_guarantors(0);
+        cluster.kill([dead]);
+        rollup.submit_blocks(&mut chain, 16).await;
+        // It still answers each probe in time.
+        cluster.network.set_link(slow, Link { delay: 6 * LINK_DELAY, ..cluster.link });
+        rollup.submit_blocks(&mut chain, 24).await;
+        let (receipts, latencies) = rollup.expect_chain(0..40).await;
+        assert_eq!([&receipts[..16], &receipts[28..]].map(list_cores), [[0].into(), [2].into()]);
+        check_latencies(&latencies[32..], MAX_LATENCY);
+        assert_eq!(rollup.count_packages(), 40);
+    });
+}
+
+#[test]
 fn chain_skips_a_fallback_core_that_does_not_authorize_its_builder() {
     let config =
         ClusterConfig { epoch_count: 1, packages_per_slot: 48, ..ClusterConfig::new(1, 12) };

@@ -6,12 +6,14 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use coreguard_client::{Client, EventKind, SubmitEvent, SubmitOptions};
-use coreguard_network::{MessageContext, simulation::Link};
+use coreguard_network::{MessageContext, TrafficClass, simulation::Link};
 use coreguard_protocol::{
     Assurance, Reason, SegmentTreeRoot, Signature, codec,
-    messages::{DirectHeader, Status, kind},
+    messages::{DirectHeader, GroupUpdate, Status, kind},
 };
-use coreguard_simulation::{Cluster, ClusterConfig, HostIndex, TestPackage, get_builder_key};
+use coreguard_simulation::{
+    Cluster, ClusterConfig, HostIndex, TestPackage, get_builder_key, get_peer,
+};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
@@ -161,6 +163,30 @@ fn false_assurances_are_dropped_and_the_guarantors_complete_the_receipt() {
             check_trips(latency, trip_count);
         });
     }
+}
+
+#[test]
+fn false_quorum_from_a_co_guarantor_costs_no_timeout() {
+    run_distant(async |cluster, client| {
+        let (package, [liar, honest @ ..]) = (prepare_small(cluster, 0), cluster.get_guarantors(0));
+        let endpoint = cluster.impersonate(liar);
+        let forge = |validator| Assurance { validator, signature: Signature([1; 64].into()) };
+        let update = GroupUpdate::Assured(cluster.list_hosts().map(forge).collect());
+        let mut streams = Vec::new();
+        for host in honest {
+            let stream =
+                endpoint.open(&get_peer(host), kind::UPDATE_GROUP, TrafficClass::Critical).await;
+            streams.push(stream.unwrap());
+        }
+        for stream in &mut streams {
+            stream
+                .send_all([codec::encode(&package.hash()), codec::encode(&update)])
+                .await
+                .unwrap();
+        }
+        // As with a dead member.
+        check_trips(measure_latency(&client, &package).await, 8);
+    });
 }
 
 #[test]

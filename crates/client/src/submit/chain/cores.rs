@@ -1,6 +1,8 @@
 //! Finds a core whose group can sign: at the start, before each rotation, and after a stall.
 
-use coreguard_protocol::{CoreIndex, Public};
+use std::collections::BTreeSet;
+
+use coreguard_protocol::{ChainView, CoreIndex, Public, Slot};
 use coreguard_runtime::Clock;
 use tokio::time::{Instant, sleep};
 
@@ -80,9 +82,40 @@ impl Cores {
         }
     }
 
+    /// If `core` has only a pair, so that its slower member delays every package, returns another that
+    /// can sign and is not among `excluded_cores`. One with all three members is preferred.
+    pub fn find_faster_core(
+        &self,
+        core: CoreIndex,
+        excluded_cores: &BTreeSet<CoreIndex>,
+    ) -> Option<CoreIndex> {
+        let (client, slot) = (&self.client, self.client.get_arrival_slot());
+        let is_pair = |core| {
+            let Some(epoch) = client.schedule.get_epoch_at(slot) else { return false };
+            let mut members = epoch.get_guarantors(core, slot).into_iter().flatten();
+            members.any(|index| {
+                client
+                    .endpoint
+                    .get_peer_state(&epoch.get_validator(index).to_peer().id)
+                    .is_unreachable
+            })
+        };
+        (self.cores.iter().copied())
+            .filter(|other| {
+                *other != core && !excluded_cores.contains(other) && self.can_sign(*other, slot)
+            })
+            .min_by_key(|&other| is_pair(other))
+            .filter(|_| is_pair(core))
+    }
+
+    fn can_sign(&self, core: CoreIndex, slot: Slot) -> bool {
+        matches!(self.client.get_group_state(core, slot), Some(GroupState::Signing { .. }))
+            && (core == self.cores[0] || self.client.may_authorize(core, self.builder, slot))
+    }
+
     /// Keeps the cores monitored, and returns once a new package would reach the next rotation's groups.
     pub async fn wait_for_rotation(self) -> Rotation {
-        let Self { client, builder, cores, .. } = &self;
+        let Self { client, cores, .. } = &self;
         let slot = client.parameters().get_rotation(client.get_arrival_slot()).end;
         while client.get_arrival_slot() < slot {
             client.monitor_cores(cores);
@@ -92,12 +125,8 @@ impl Cores {
                 time.checked_sub(client.get_arrival_delay()).filter(|time| !time.is_zero());
             sleep(early_time.unwrap_or(time).min(PROBE_INTERVAL)).await;
         }
-        let can_sign = |&core: &CoreIndex| {
-            matches!(client.get_group_state(core, slot), Some(GroupState::Signing { .. }))
-                && (core == cores[0] || client.may_authorize(core, *builder, slot))
-        };
         Rotation {
-            core: cores.iter().copied().find(can_sign),
+            core: cores.iter().copied().find(|&core| self.can_sign(core, slot)),
             blocked_cores: cores
                 .iter()
                 .copied()

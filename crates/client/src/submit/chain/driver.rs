@@ -5,6 +5,7 @@ use std::{
     mem::{replace, take},
     pin::pin,
     sync::Arc,
+    time::Duration,
 };
 
 use coreguard_protocol::{CoreIndex, RootIdentifier, Slot, VerifiedReceipt, WorkPackageHash};
@@ -22,6 +23,7 @@ use super::{
     ChainError, Shared,
     cores::{Cores, Rotation},
     journal::ChainEntry,
+    latency::LatencyHistory,
     package::{Computation, Event, PackageTask, Stall},
     pipeline::{Action, Outcome, Pipeline},
 };
@@ -39,6 +41,8 @@ pub(super) struct Block {
 }
 
 struct IssuedPackage {
+    core: CoreIndex,
+    issue_time: Instant,
     computation: Computation,
     abort_handle: AbortHandle,
     is_paused: watch::Sender<bool>,
@@ -59,8 +63,9 @@ pub(super) struct Driver {
     submissions: FuturesUnordered<BoxFuture<'static, Result<PackageEnd, Aborted>>>,
     /// At most one search for another core, with the stall that started it.
     replacements: FuturesUnordered<BoxFuture<'static, (Stall, Option<CoreIndex>)>>,
-    /// The cores that have refused a package in this rotation.
-    refused_cores: BTreeSet<CoreIndex>,
+    /// The cores that have refused a package in this rotation, or were left for being slow.
+    avoided_cores: BTreeSet<CoreIndex>,
+    latencies: LatencyHistory,
     event_sender: mpsc::UnboundedSender<Event>,
     event_receiver: mpsc::UnboundedReceiver<Event>,
 }
@@ -76,7 +81,8 @@ impl Driver {
             confirmed_packages: Packages::new(),
             submissions: FuturesUnordered::new(),
             replacements: FuturesUnordered::new(),
-            refused_cores: BTreeSet::new(),
+            avoided_cores: BTreeSet::new(),
+            latencies: LatencyHistory::default(),
             event_sender,
             event_receiver,
         }
@@ -101,7 +107,9 @@ impl Driver {
                 }
                 core = self.cores.wait_for_replacement(self.pipeline.core()) => {
                     self.replacements.clear();
-                    self.leave_core(self.pipeline.core(), core, None);
+                    let blocked_core = self.pipeline.core();
+                    self.leave_core(blocked_core, core, None);
+                    self.pipeline.handle_outage(blocked_core);
                 }
                 Some(block) = blocks.recv() => self.add_block(block),
             }
@@ -172,8 +180,14 @@ impl Driver {
         let (submission, abort_handle) =
             abortable(submission.map(move |result| (block_index, package_hash, result)));
         self.submissions.push(submission.boxed());
-        let issued =
-            IssuedPackage { computation, abort_handle, is_paused: pause_sender, result: None };
+        let issued = IssuedPackage {
+            core,
+            issue_time: Instant::now(),
+            computation,
+            abort_handle,
+            is_paused: pause_sender,
+            result: None,
+        };
         self.blocks[position].1.insert(package_hash, issued);
         self.pipeline.add_package(block_index, package_hash, core, link);
     }
@@ -206,6 +220,21 @@ impl Driver {
         {
             package.result = result.transpose();
             self.pipeline.handle_outcome(block_index, hash, outcome);
+            let (core, latency) = (package.core, package.issue_time.elapsed());
+            if matches!(outcome, Outcome::Certified(_)) && core == self.pipeline.core() {
+                self.handle_latency(core, latency);
+            }
+        }
+    }
+
+    /// The packages in flight stay on a slow core, so leaving it issues no duplicate.
+    fn handle_latency(&mut self, core: CoreIndex, latency: Duration) {
+        if self.latencies.add_latency(latency)
+            && let Some(other) = self.cores.find_faster_core(core, &self.avoided_cores)
+        {
+            tracing::info!(from = core, to = other, ?latency, "a chain leaves a slow core");
+            self.avoided_cores.insert(core);
+            self.pipeline.set_core(other);
         }
     }
 
@@ -226,13 +255,13 @@ impl Driver {
         {
             return;
         }
-        self.refused_cores.extend(stall.is_refused.then_some(stall.core));
+        self.avoided_cores.extend(stall.is_refused.then_some(stall.core));
         if stall.core != self.pipeline.core() {
             self.pipeline.handle_stall(stall.core, Some(stall.hash));
         } else if self.replacements.is_empty() {
             // If all cores refuse, the whole network is busy, and further moves would add to its load.
-            let refused_cores = self.refused_cores.iter().copied().filter(|_| stall.is_refused);
-            let search = self.cores.clone().select_replacement(stall.core, refused_cores.collect());
+            let avoided_cores = self.avoided_cores.iter().copied().filter(|_| stall.is_refused);
+            let search = self.cores.clone().select_replacement(stall.core, avoided_cores.collect());
             self.replacements.push(search.map(move |core| (stall, core)).boxed());
         }
     }
@@ -255,7 +284,7 @@ impl Driver {
     }
 
     fn handle_rotation(&mut self, Rotation { core, blocked_cores }: Rotation) {
-        self.refused_cores.clear();
+        self.avoided_cores.clear();
         self.pipeline.handle_rotation();
         let Some(core) = core else { return };
         self.replacements.clear();

@@ -6,11 +6,13 @@
 //! | `driver` | Performs those decisions, and feeds the results back |
 //! | `package` | Takes one package to its receipt, and checks its report |
 //! | `cores` | Finds a core whose group can sign |
+//! | `latency` | Notices that a core has become slow |
 //! | `journal` | Records each package before it is sent |
 
 mod cores;
 mod driver;
 mod journal;
+mod latency;
 mod package;
 mod pipeline;
 

@@ -193,6 +193,13 @@ impl Pipeline {
         }
     }
 
+    /// Marks all packages of `core` as stalled. Its group has been silent for so long that a surviving
+    /// signer would have finished a guaranteed one.
+    pub fn handle_outage(&mut self, core: CoreIndex) {
+        let packages = self.blocks.iter_mut().flat_map(|block| &mut block.packages);
+        packages.for_each(|package| package.is_stalled |= package.core == core);
+    }
+
     /// Returns the next action. Call it until it returns `None` or `Fail`, after each input.
     pub fn poll_action(&mut self) -> Option<Action> {
         let oldest = self.blocks.front()?;
