@@ -255,6 +255,7 @@ impl Node {
             shard_relay: settings.shard_relay,
             link_mbit: settings.link_mbit.get(),
             silent_relays: Default::default(),
+            cosigner_lateness: Default::default(),
         };
         let handles = guarantor::Handles {
             chain: chain.clone(),

@@ -123,8 +123,8 @@ pub const STALLED_COMMIT_AGE: Duration = Duration::from_secs(1);
 /// A longer commit slows background work, by `COMMIT_TIME_PER_DELAY` for each unit of queueing delay.
 pub const HEALTHY_COMMIT_TIME: Duration = Duration::from_millis(150);
 pub const COMMIT_TIME_PER_DELAY: u32 = 20;
-/// The time in which the highest delay of the relays is forgotten. It covers a few of their queues.
-pub const RELAY_PEAK_DECAY_TIME: Duration = Duration::from_secs(4);
+/// The time in which the highest delay of replies is forgotten. It covers a few of the relays' queues.
+pub const REPLY_PEAK_DECAY_TIME: Duration = Duration::from_secs(4);
 /// A healthy executor's timers are late by up to this much, even beside a refine on the same CPU.
 pub const HEALTHY_LAG: Duration = Duration::from_millis(3);
 /// At this queueing delay, timeouts double and a lead admits one package at a time.
@@ -137,8 +137,9 @@ pub const BACKLOG_DELAY: Duration = Duration::from_millis(4);
 pub const RETRY_COST_DELAY: Duration = Duration::from_millis(4);
 /// A timer that is later than this shows that several threads are waiting for each CPU.
 pub const MAX_TIMER_LAG: Duration = Duration::from_millis(5);
-/// Half of the validators assure a package within this time, unless some queue is long.
-pub const PROMPT_SCATTER_TIME: Duration = Duration::from_millis(700);
+/// Half of the validators assure a small shard within this time, unless some queue is long. It covers
+/// an intercontinental round trip, a commit and the trip between two guarantors.
+pub const HEALTHY_DIRECT_TIME: Duration = Duration::from_millis(500);
 /// A package that takes longer than this to its quorum may be waiting in a queue.
 pub const PROMPT_PACKAGE_TIME: Duration = Duration::from_millis(1_500);
 
@@ -199,10 +200,10 @@ pub struct Timing {
     pub relay_retry_delay: Duration,
     /// Relays that are not overloaded answer within this time, even for a row with dead members.
     pub healthy_relay_time: Duration,
-    /// Relays that take this much longer count as a queueing delay of `OVERLOAD_DELAY`.
-    pub overloaded_relay_excess: Duration,
-    /// How long the relays' time for one package counts. It covers the time until the core's next.
-    pub relay_delay_lifetime: Duration,
+    /// Replies that take this much longer count as a queueing delay of `OVERLOAD_DELAY`.
+    pub overloaded_reply_excess: Duration,
+    /// How long the replies' time for one package counts. It covers the time until the core's next.
+    pub reply_delay_lifetime: Duration,
     /// After the quorum, how long a guarantor leaves a shard to the guarantor before it in rank.
     pub backup_delay: Duration,
     /// How long a scatter lasts without a quorum.
@@ -245,8 +246,8 @@ impl Timing {
             relayed_forward_interval: slot / 56,
             relay_retry_delay: slot / 4,
             healthy_relay_time: 2 * relay_interval + RELAYED_PATH_TIME,
-            overloaded_relay_excess: slot / 4,
-            relay_delay_lifetime: slot * 2,
+            overloaded_reply_excess: slot / 4,
+            reply_delay_lifetime: slot * 2,
             backup_delay: slot / 6,
             scatter_timeout: slot * SCATTER_SLOTS,
             scatter_linger: slot * 2,

@@ -127,7 +127,10 @@ impl Recovery {
 
     async fn search_locally(&self, searches: &mut [Search]) {
         let Some(local) = self.inner.local.clone() else { return };
-        let (keys, is_synced) = (get_unresolved_keys(searches), local.is_synced());
+        // An overload delays the sync, and a poll for each import would then sustain the overload.
+        // See `journal/overload-feedback.md`.
+        let is_complete = local.is_synced() || !local.get_queueing_delay().is_zero();
+        let keys = get_unresolved_keys(searches);
         let find = move |(position, key)| (position, local.find_guarantees(key));
         let job = move || keys.into_iter().map(find).collect::<Vec<_>>();
         for (position, guarantees) in run_blocking(Pool::Short, job).await {
@@ -136,7 +139,7 @@ impl Recovery {
             // package hash it could give a false mapping.
             let is_root = matches!(search.key, GuaranteeKey::SegmentsRoot(_));
             search.is_corroborated |= match is_root {
-                true => is_synced && !guarantees.is_empty(),
+                true => is_complete && !guarantees.is_empty(),
                 false => guarantees.iter().any(|found| self.has_computed_mapping(found)),
             };
             guarantees.into_iter().for_each(|found| self.add_found(search, found));

@@ -13,7 +13,10 @@ use futures::{
     stream::FuturesUnordered,
 };
 
-use super::{plan::Push, push::Pusher};
+use super::{
+    plan::{Completion, Push},
+    push::Pusher,
+};
 
 pub struct Deliveries<'a> {
     pusher: &'a Pusher<'a>,
@@ -58,8 +61,8 @@ impl<'a> Deliveries<'a> {
         self.abort_handles.get(&target_index).inspect(|handle| handle.abort());
     }
 
-    /// Returns the target indices of the pushes that have ended next. It is cancel-safe.
-    pub async fn wait_for_completions(&mut self) -> Vec<usize> {
+    /// Returns the pushes that end next. It is cancel-safe.
+    pub async fn wait_for_completions(&mut self) -> Vec<Completion> {
         let max_count = self.streams.len().max(1);
         let mut stream_results = self.streams.by_ref().ready_chunks(max_count);
         tokio::select! {
@@ -71,17 +74,21 @@ impl<'a> Deliveries<'a> {
                         self.calls.record_loss();
                     }
                 }
-                results.into_iter().map(|(target_index, _)| target_index).collect()
+                results.into_iter().map(|(target_index, _)| Completion { target_index, is_overdue: false }).collect()
             }
         }
     }
 
-    fn handle_outcomes(&mut self, outcomes: Vec<(u16, CallOutcome)>) -> Vec<usize> {
-        let (mut target_indices, mut answers) = (Vec::new(), Vec::new());
+    fn handle_outcomes(&mut self, outcomes: Vec<(u16, CallOutcome)>) -> Vec<Completion> {
+        let (mut completions, mut answers) = (Vec::new(), Vec::new());
         for (tag, outcome) in outcomes {
             let entry = &mut self.unanswered_calls[usize::from(tag)];
             let Some(UnansweredCall { validator, is_overdue }) = entry.take() else { continue };
-            target_indices.extend((!is_overdue).then_some(usize::from(tag)));
+            let completion = Completion {
+                target_index: tag.into(),
+                is_overdue: outcome == CallOutcome::Overdue,
+            };
+            completions.extend((!is_overdue).then_some(completion));
             match outcome {
                 CallOutcome::Overdue => {
                     *entry = Some(UnansweredCall { validator, is_overdue: true })
@@ -90,6 +97,6 @@ impl<'a> Deliveries<'a> {
             }
         }
         self.pusher.collect_calls(answers);
-        target_indices
+        completions
     }
 }

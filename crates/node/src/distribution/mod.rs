@@ -5,6 +5,7 @@
 //! | `targets` | Divides the assurers between the three guarantors |
 //! | `rows` | Groups the assurers of small shards by relay |
 //! | `early` | Sends shards before their guarantee exists |
+//! | `lateness` | Notices that the co-guarantors are slow |
 //! | `plan` | Decides which shard to push when, with all retries and takeovers |
 //! | `scatter` | Runs the plan |
 //! | `deliveries` | Tracks the pushes in flight, as calls or on streams |
@@ -22,6 +23,7 @@ mod call_server;
 mod collector;
 mod deliveries;
 mod early;
+mod lateness;
 mod plan;
 mod push;
 mod reachability;
@@ -58,6 +60,7 @@ pub struct Distributor {
     /// The configured rate. The measured one also falls when only the receivers are slow.
     pub link_mbit: u32,
     pub silent_relays: silent_relays::SilentRelays,
+    pub cosigner_lateness: lateness::CosignerLateness,
 }
 
 /// One guarantor's part in the distribution of one package.

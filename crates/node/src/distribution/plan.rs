@@ -28,8 +28,10 @@ use crate::{
 const SURPLUS_DIVISOR: usize = 10;
 /// A retry that another signer is expected to make waits this many times longer.
 const BACKUP_RETRY_FACTOR: u32 = 4;
+/// An overdue call is repeated this many queueing delays later.
+const OVERDUE_DELAY_FACTOR: u32 = 40;
 /// If a third leaves the uplink within this time, more shards than the quorum needs delay no other.
-const MAX_SMALL_THIRD_TIME: Duration = Duration::from_millis(50);
+pub const MAX_SMALL_THIRD_TIME: Duration = Duration::from_millis(50);
 
 /// Returns how many assurances a guarantor must have or expect: the quorum and its surplus.
 pub fn get_required_count(parameters: &Parameters) -> usize {
@@ -63,7 +65,16 @@ struct TargetState {
     /// When the push that is in flight began.
     push_start: Option<Instant>,
     attempt_count: u32,
+    /// Whether a push has ended otherwise than by being overdue.
+    has_ended: bool,
     last_completion: Instant,
+}
+
+/// How much longer a duplicate waits while replies are late for lack of CPU time.
+#[derive(Clone, Copy)]
+struct OverloadDelays {
+    relay_takeover: Duration,
+    overdue_call: Duration,
 }
 
 /// Shards to send in one stream.
@@ -74,6 +85,13 @@ pub struct Push {
     pub is_retry: bool,
     /// How many of the row's reachable relays to skip, or `None` for a direct push.
     pub relay_rank: Option<usize>,
+}
+
+/// A push that has ended.
+pub struct Completion {
+    pub target_index: usize,
+    /// Whether it was a call whose reply may only be late.
+    pub is_overdue: bool,
 }
 
 /// What to do after a call of [`ScatterPlan::poll`].
@@ -94,6 +112,8 @@ pub trait ScatterView: GroupView {
     fn is_reachable(&self, validator: ValIndex) -> bool;
     /// Returns whether a late reply is likelier to mean a fault than a queue.
     fn has_spare_capacity(&self) -> bool;
+    /// Returns the queueing delay that recent replies imply.
+    fn get_reply_delay(&self) -> Duration;
     /// Charges the repetition of `shard_count` shards to the retry budget, unless it is too low.
     fn try_retry(&self, shard_count: usize, urgency: Urgency) -> bool;
 }
@@ -113,6 +133,7 @@ impl ScatterPlan {
             is_reachable: true,
             push_start: None,
             attempt_count: 0,
+            has_ended: false,
             last_completion: start,
         };
         Self {
@@ -142,7 +163,16 @@ impl ScatterPlan {
         self.observe(now, view);
         let (mut actions, mut ready) = (Actions::default(), Vec::new());
         let mut expected_count = view.get_assured_count();
-        let has_spare_capacity = view.has_spare_capacity();
+        let overload_delays = OverloadDelays {
+            relay_takeover: self.timing.relay_retry_delay * (!view.has_spare_capacity()).into(),
+            overdue_call: view.get_reply_delay() * OVERDUE_DELAY_FACTOR,
+        };
+        // Normally, the other sound guarantor takes over as many shards as this one.
+        let is_absent =
+            |state: &TargetState| view.get_presence(state.target.owner) == Presence::Absent;
+        let is_alone =
+            self.has_small_shards && !self.is_relayed && self.targets.iter().any(is_absent);
+        let helper_count = if is_alone { 1 } else { 2 };
         for (index, state) in self.targets.iter().enumerate() {
             let (is_in_flight, unassured_count) =
                 (state.push_start.is_some(), state.count_unassured());
@@ -162,8 +192,8 @@ impl ScatterPlan {
                 let overdue_instant = self.get_overdue_instant(state, presence);
                 if overdue_instant.is_none_or(|instant| now < instant) {
                     actions.limit_timeout(overdue_instant);
-                    // The other sound guarantor takes over as many.
-                    expected_count += unassured_count << usize::from(is_takeover && is_in_flight);
+                    expected_count += unassured_count
+                        * if is_takeover && is_in_flight { helper_count } else { 1 };
                     if is_takeover {
                         continue;
                     }
@@ -172,7 +202,7 @@ impl ScatterPlan {
             if is_in_flight {
                 continue;
             }
-            match self.get_ready_instant(state, presence, has_spare_capacity) {
+            match self.get_ready_instant(state, presence, overload_delays) {
                 Some(instant) if instant <= now => {
                     ready.push((is_takeover && !is_inherited, state.attempt_count, presence, index))
                 }
@@ -183,7 +213,7 @@ impl ScatterPlan {
             Some(_) => (Urgency::Deferrable, usize::MAX),
             None => {
                 let shortfall = self.required_count.saturating_sub(expected_count);
-                (Urgency::Critical, shortfall.div_ceil(2))
+                (Urgency::Critical, shortfall.div_ceil(helper_count))
             }
         };
         if now < self.budget_instant {
@@ -226,9 +256,10 @@ impl ScatterPlan {
         actions
     }
 
-    /// Notes that the push to `target_index` ended. Shards that stay unassured are pushed again.
-    pub fn handle_completion(&mut self, now: Instant, target_index: usize) {
-        let state = &mut self.targets[target_index];
+    /// Notes that a push ended. Shards that stay unassured are pushed again.
+    pub fn handle_completion(&mut self, now: Instant, completion: Completion) {
+        let state = &mut self.targets[completion.target_index];
+        state.has_ended |= !completion.is_overdue;
         state.push_start = None;
         state.attempt_count += 1;
         state.last_completion = now;
@@ -245,7 +276,7 @@ impl ScatterPlan {
         let own_third = self.targets.iter().take_while(|state| state.target.duty == Duty::Own);
         let answered = own_third.clone().filter(|state| state.assured_count > 0);
         let pending = own_third
-            .filter(|state| state.assured_count == 0 && state.attempt_count == 0)
+            .filter(|state| state.assured_count == 0 && !state.has_ended)
             .filter(|state| state.is_reachable);
         if self.median_instant.is_none() && answered.count() >= pending.count() {
             self.median_instant = Some(now);
@@ -257,7 +288,7 @@ impl ScatterPlan {
         &self,
         state: &TargetState,
         owner_presence: Presence,
-        has_spare_capacity: bool,
+        overload_delays: OverloadDelays,
     ) -> Option<Instant> {
         let (timing, duty) = (&self.timing, state.target.duty);
         // The rest of a row that its relay has served is probably down.
@@ -270,8 +301,7 @@ impl ScatterPlan {
             None if duty == Duty::Own => self.start,
             // Another relay has no batches to add the row to, so it wakes every member for one shard.
             None if self.is_relayed && owner_presence == Presence::Signed => {
-                let overload_delay = timing.relay_retry_delay * (!has_spare_capacity).into();
-                self.start + self.get_expectation_timeout()? + overload_delay
+                self.start + self.get_expectation_timeout()? + overload_delays.relay_takeover
             }
             // The first backup goes first, and a late owner needs its downlink for the bundle.
             None if duty == Duty::SecondBackup || state.is_owner() => {
@@ -284,6 +314,8 @@ impl ScatterPlan {
         let delay = retry_index.map(|index| self.get_backoff().get_delay(index, state.get_seed()));
         let delay =
             delay.unwrap_or_default() * if is_responsible { 1 } else { BACKUP_RETRY_FACTOR };
+        let is_overdue = state.attempt_count > 0 && !state.has_ended;
+        let delay = delay + overload_delays.overdue_call * is_overdue.into();
         Some(not_before.max(state.last_completion + delay))
     }
 
@@ -390,9 +422,17 @@ mod tests {
             true
         }
 
+        fn get_reply_delay(&self) -> Duration {
+            Duration::ZERO
+        }
+
         fn try_retry(&self, _: usize, _: Urgency) -> bool {
             !self.is_budget_empty
         }
+    }
+
+    fn complete(push: &Push) -> Completion {
+        Completion { target_index: push.target_index, is_overdue: false }
     }
 
     fn build_plan(own_index: ValIndex, is_relayed: bool, start: Instant) -> ScatterPlan {
@@ -443,7 +483,7 @@ mod tests {
                     model
                         .assured
                         .extend(push.validators.iter().filter(|&&validator| !is_dead(validator)));
-                    plans[*sender].handle_completion(now, push.target_index);
+                    plans[*sender].handle_completion(now, complete(push));
                 }
             }
             for (sender, plan) in plans.iter_mut().enumerate() {
@@ -467,7 +507,7 @@ mod tests {
         plan.poll(start, &model)
             .pushes
             .iter()
-            .for_each(|push| plan.handle_completion(start, push.target_index));
+            .for_each(|push| plan.handle_completion(start, complete(push)));
         assert!(plan.poll(start + parameters.slot_duration(), &model).pushes.is_empty());
         model.is_budget_empty = false;
         let deadline = start + parameters.slot_duration() + plan.timing.push_retry_delay;
@@ -486,7 +526,7 @@ mod tests {
         let mut model = Model { signers: GROUP.to_vec(), ..Model::default() };
         for push in plan.poll(start, &model).pushes {
             model.assured.extend(&push.validators[10..]);
-            plan.handle_completion(start, push.target_index);
+            plan.handle_completion(start, complete(&push));
         }
         plan.poll(start + LATENCY, &model);
         let due_instant = start + 2 * (LATENCY + TICK) + plan.timing.slot / 2;

@@ -64,6 +64,8 @@ impl<'a> Pusher<'a> {
         aggregator: Option<ValIndex>,
     ) -> Self {
         let first_holders = distributor.chain.get_assuring_epoch(&guarantee).ok();
+        // In an overload, queues make every validator look distant.
+        let aggregator = aggregator.filter(|_| distributor.load.replies.get_delay().is_zero());
         let is_distant = |&index: &ValIndex| {
             let holders = first_holders.as_ref().map(|holders| &holders.roster().validators);
             holders.and_then(|holders| holders.get(usize::from(index))).is_some_and(|holder| {

@@ -28,6 +28,10 @@ impl Reachability {
         self.get_outage_start(validator).is_none()
     }
 
+    pub fn count_unreachable(&self) -> usize {
+        self.outage_starts.iter().flatten().count()
+    }
+
     /// Returns whether `validator` has been unreachable for at least `min_duration` at `now`.
     pub fn is_down(&self, validator: ValIndex, min_duration: Duration, now: Instant) -> bool {
         self.get_outage_start(validator).is_some_and(|start| start + min_duration <= now)

@@ -1,25 +1,28 @@
 //! Runs one package's pushes, as its `ScatterPlan` directs.
 
-use std::{pin::pin, sync::Arc};
+use std::{pin::pin, sync::Arc, time::Duration};
 
 use coreguard_coding::EncodedPackage;
 use coreguard_network::{TrafficClass, get_transfer_time};
-use coreguard_protocol::{Group, Reason, ValIndex, VerifiedGuarantee};
+use coreguard_protocol::{ChainView, Group, Reason, ValIndex, VerifiedGuarantee};
 use tokio::time::{Instant, sleep_until};
 
 use super::{
     Distributor, GroupView, Presence, ScatterTask,
     collector::AssuranceSet,
     deliveries::Deliveries,
-    plan::{ScatterPlan, ScatterView},
+    plan::{MAX_SMALL_THIRD_TIME, ScatterPlan, ScatterView},
     push::Pusher,
     reachability::Reachability,
     rows::{Rows, is_relayed},
-    targets::list_targets,
+    targets::{Duty, list_targets},
 };
 use crate::{
     limits::{LoadMonitor, Urgency},
-    timing::{LINGER_REACHABILITY_INTERVAL, MIN_PLAN_POLL_INTERVAL, REACHABILITY_INTERVAL},
+    timing::{
+        HEALTHY_DIRECT_TIME, LINGER_REACHABILITY_INTERVAL, MIN_PLAN_POLL_INTERVAL,
+        REACHABILITY_INTERVAL,
+    },
 };
 
 struct View<'a> {
@@ -66,20 +69,47 @@ impl ScatterView for View<'_> {
         self.load.has_spare_capacity()
     }
 
+    fn get_reply_delay(&self) -> Duration {
+        self.load.replies.get_delay()
+    }
+
     fn try_retry(&self, shard_count: usize, urgency: Urgency) -> bool {
         self.load.try_retry(shard_count, urgency)
     }
 }
 
 impl Distributor {
+    /// Returns whether both co-guarantors are late or absent, in a network that is not overloaded.
+    /// The quorum would otherwise wait for a slow one's part.
+    fn should_push_all(
+        &self,
+        guarantee: &VerifiedGuarantee,
+        own_index: ValIndex,
+        cosigner_wait: Duration,
+    ) -> bool {
+        let Some(epoch) = self.chain.get_epoch_at(guarantee.slot()) else { return false };
+        let round_trip_time = (guarantee.guarantee().signatures.iter())
+            .filter(|entry| entry.val_index != own_index)
+            .filter_map(|entry| {
+                self.endpoint.get_peer_state(&epoch.get_validator(entry.val_index).to_peer().id).rtt
+            })
+            .max();
+        let duplicate_count = usize::from(self.chain.parameters().validator_count / 3);
+        self.cosigner_lateness.record_wait(cosigner_wait, round_trip_time.unwrap_or_default())
+            && self.load.replies.get_delay().is_zero()
+            && self.load.try_retry(duplicate_count, Urgency::Deferrable)
+    }
+
     /// Pushes `shards` until every validator has assured or is down, or until `scatter_linger` after
     /// a quorum has assured.
+    /// `cosigner_wait` is the time from this guarantor's signature to `guarantee`.
     /// `task.collector` has the certificate as soon as it exists.
     pub async fn scatter(
         &self,
         task: ScatterTask<'_, impl GroupView>,
         guarantee: VerifiedGuarantee,
         shards: Arc<EncodedPackage>,
+        cosigner_wait: Duration,
     ) -> Result<(), Reason> {
         let ScatterTask { header, group, own_index, mut group_view, collector, .. } = task;
         let (parameters, timing) = (self.chain.parameters(), self.chain.timing);
@@ -91,6 +121,10 @@ impl Distributor {
         let third_len = guarantee.get_commitment(parameters).get_shard_len()
             * usize::from(parameters.validator_count / 3);
         let transfer_time = get_transfer_time(third_len, self.link_mbit);
+        let is_small = !is_relayed && transfer_time <= MAX_SMALL_THIRD_TIME;
+        if is_small && self.should_push_all(&guarantee, own_index, cosigner_wait) {
+            targets.iter_mut().for_each(|target| target.duty = Duty::Own);
+        }
         let mut plan =
             ScatterPlan::new(parameters, timing, targets, is_relayed, transfer_time, start);
         let read_reachability = || match self.chain.get_assuring_epoch(&guarantee) {
@@ -108,8 +142,11 @@ impl Distributor {
         );
         let mut deliveries = Deliveries::new(&self.endpoint, &pusher);
         let mut assurances = collector.subscribe();
-        let mut relay_wait = is_relayed.then(|| self.load.relays.start_wait());
-        let mut is_timed = false;
+        let healthy_time = if is_relayed { timing.healthy_relay_time } else { HEALTHY_DIRECT_TIME };
+        let mut reply_wait = (is_relayed || is_small).then(|| {
+            self.load.set_uses_relays(is_relayed);
+            self.load.replies.start_wait(healthy_time)
+        });
         loop {
             let now = Instant::now();
             if now >= next_read {
@@ -130,15 +167,13 @@ impl Distributor {
                 },
             );
             // The few relays of the own third may be slow or faulty in a network that is idle.
-            let is_half_assured =
-                collector.borrow().len() > usize::from(parameters.validator_count / 2);
-            if (is_half_assured || plan.median_instant().is_some())
-                && let Some(wait) = relay_wait.take()
-            {
+            let is_answered = |_: &mut _| {
+                let validator_count = usize::from(parameters.validator_count);
+                collector.borrow().len() > (validator_count - reachability.count_unreachable()) / 2
+                    || plan.median_instant().is_some()
+            };
+            if let Some(wait) = reply_wait.take_if(is_answered) {
                 wait.finish();
-            }
-            if is_half_assured && !std::mem::replace(&mut is_timed, true) {
-                self.load.record_scatter((!is_relayed).then(|| now - start));
             }
             let (class, deadline) = match plan.quorum_instant() {
                 Some(instant) => (TrafficClass::Reads, instant + timing.scatter_linger),
@@ -167,9 +202,9 @@ impl Distributor {
             loop {
                 tokio::select! {
                     biased;
-                    target_indices = deliveries.wait_for_completions() => {
-                        for target_index in target_indices {
-                            plan.handle_completion(Instant::now(), target_index);
+                    completions = deliveries.wait_for_completions() => {
+                        for completion in completions {
+                            plan.handle_completion(Instant::now(), completion);
                         }
                     }
                     Ok(()) = assurances.changed(), if next_poll > earliest_poll => {}

@@ -178,6 +178,7 @@ impl Driver {
         let signed = self.sign_report(job, report_hash).await?;
 
         let guarantee_and_scatter = async {
+            let signing_instant = Instant::now();
             let guarantee = tokio::select! {
                 biased;
                 guarantee = timeout_at(job.release_deadline, self.form_guarantee(job, report)) => {
@@ -193,7 +194,10 @@ impl Driver {
                     "both co-guarantors signed a different report",
                 ));
             }
-            Ok(self.distributor.scatter(scatter_task, guarantee, shards).await?)
+            Ok(self
+                .distributor
+                .scatter(scatter_task, guarantee, shards, signing_instant.elapsed())
+                .await?)
         };
         self.group.inform_group_during(job, signed, guarantee_and_scatter).await
     }

@@ -1,4 +1,4 @@
-//! Measures the node's queueing delay, from late timers, long commits and slow relays, and derives
+//! Measures the node's queueing delay, from late timers, long commits and slow replies, and derives
 //! limits from it.
 //!
 //! As the delay grows, background work slows down first. Timeouts then lengthen, and a lead admits
@@ -11,11 +11,10 @@ use coreguard_protocol::Parameters;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::{Urgency, relay_delay::RelayDelay, retry::RetryBudget};
+use super::{Urgency, reply_delay::ReplyDelay, retry::RetryBudget};
 use crate::timing::{
     BACKLOG_DELAY, COMMIT_TIME_PER_DELAY, HEALTHY_COMMIT_TIME, HEALTHY_LAG, LAG_SAMPLE_INTERVAL,
-    MAX_SAMPLED_LAG, OVERLOAD_DELAY, PROMPT_SCATTER_TIME, RETRY_COST_DELAY, STALLED_COMMIT_AGE,
-    Timing,
+    MAX_SAMPLED_LAG, OVERLOAD_DELAY, RETRY_COST_DELAY, STALLED_COMMIT_AGE, Timing,
 };
 
 /// The moving average forgets a sample after about this many.
@@ -29,10 +28,9 @@ pub struct LoadMonitor {
     commit_start: Mutex<Option<Instant>>,
     /// The end of the last commit, and its duration.
     last_commit: Mutex<Option<(Instant, Duration)>>,
-    pub relays: RelayDelay,
-    /// From when on the last scatter is no sign of a queue. `None` if it used relays.
-    prompt_from: Mutex<Option<Instant>>,
-    slot: Duration,
+    pub replies: ReplyDelay,
+    /// Relays mean that validators share CPUs, so that late timers are everybody's queue.
+    uses_relays: Mutex<Option<bool>>,
     background_queue: tokio::sync::Mutex<()>,
 }
 
@@ -44,9 +42,8 @@ impl LoadMonitor {
             mean_lag,
             commit_start,
             last_commit,
-            relays: RelayDelay::new(Timing::new(parameters)),
-            prompt_from: Mutex::new(None),
-            slot: parameters.slot_duration(),
+            replies: ReplyDelay::new(Timing::new(parameters)),
+            uses_relays: Mutex::new(None),
             background_queue,
         }
     }
@@ -67,17 +64,16 @@ impl LoadMonitor {
         self.commit_start.lock().is_some_and(|start| start.elapsed() > STALLED_COMMIT_AGE)
     }
 
-    /// Records how long half of the validators took to assure a package, or `None` if through relays.
-    pub fn record_scatter(&self, direct_time: Option<Duration>) {
-        let get_penalty = |time| self.slot * (time > PROMPT_SCATTER_TIME).into();
-        *self.prompt_from.lock() = direct_time.map(|time| Instant::now() + get_penalty(time));
+    /// Records whether the latest scatter of small shards uses relays.
+    pub fn set_uses_relays(&self, uses_relays: bool) {
+        *self.uses_relays.lock() = Some(uses_relays);
     }
 
     /// Returns whether the assurers' answers show that late timers are no queue. A hypervisor delays
     /// the wake-ups of a machine that is half idle. See `journal/timer-lag.md`.
     pub fn are_assurers_prompt(&self) -> bool {
-        self.prompt_from.lock().is_some_and(|instant| instant <= Instant::now())
-            && self.relays.get_delay().is_zero()
+        *self.uses_relays.lock() == Some(false)
+            && self.replies.get_delay() < BACKLOG_DELAY
             && !self.is_commit_stalled()
     }
 
@@ -91,9 +87,9 @@ impl LoadMonitor {
         output
     }
 
-    /// Returns how much longer a ready task waits than on a healthy node, here or at the relays.
+    /// Returns how much longer a ready task waits than on a healthy node, here or at the assurers.
     pub fn get_queueing_delay(&self) -> Duration {
-        self.get_local_delay().max(self.relays.get_delay())
+        self.get_local_delay().max(self.replies.get_delay())
     }
 
     fn get_local_delay(&self) -> Duration {

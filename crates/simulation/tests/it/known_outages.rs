@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use coreguard_protocol::messages::kind;
-use coreguard_simulation::{Cluster, ClusterConfig};
+use coreguard_simulation::{Cluster, ClusterConfig, delay_current_job};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
@@ -68,5 +68,23 @@ fn scatter_does_not_wait_for_validators_that_are_down() {
             "{idle_count}, {}",
             count_streams(cluster)
         );
+    });
+}
+
+#[test]
+fn guarantor_does_not_wait_for_the_shards_of_a_late_cosigner() {
+    const LATENESS: Duration = Duration::from_millis(300);
+    run_with_outage(async |cluster| {
+        let slow_host = cluster.get_host(cluster.get_guarantors(0)[1]);
+        slow_host.behavior.lock().on_refine = Some(Arc::new(|| delay_current_job(LATENESS)));
+        slow_host.behavior.lock().rewrite = Some(Box::new(|context, message| {
+            (context.kind != kind::PUSH_SHARD || !context.is_initiator).then_some(message)
+        }));
+        let (client, package) = (cluster.create_client(), prepare_small(cluster, 0));
+        client.warm_up(0).await.expect("core 0 exists");
+        let start = Instant::now();
+        client.submit(&package.signed, Default::default()).await.expect("two guarantors work");
+        // The package, the signature, the shard, the assurance, and its trip to the builder.
+        assert!(start.elapsed() < LATENESS + ONE_WAY_DELAY * 6, "{:?}", start.elapsed());
     });
 }
