@@ -61,7 +61,10 @@ impl Aggregator {
             }
             Ok(())
         };
-        timeout(chain.timing.slot * SCATTER_SLOTS, forward_assurances).await?
+        let lifetime = chain.timing.slot * SCATTER_SLOTS;
+        timeout(lifetime, forward_assurances).await.unwrap_or(Ok::<_, RequestError>(()))?;
+        request.sender.finish();
+        Ok(())
     }
 
     /// Takes the assurance in a call of CE 255, if a builder awaits it and it is the caller's own.

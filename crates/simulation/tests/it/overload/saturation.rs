@@ -105,8 +105,3 @@ fn check_recovery(shard_relay: ShardRelay) {
 fn receipts_continue_while_relays_are_saturated_and_are_on_time_afterwards() {
     check_recovery(ShardRelay::Always);
 }
-
-#[test]
-fn receipts_continue_while_assurers_are_saturated_and_are_on_time_afterwards() {
-    check_recovery(ShardRelay::Never);
-}

@@ -66,7 +66,7 @@ impl Target {
                     package.signed.encoded.to_vec(),
                 ];
             }
-            kind::WATCH_PACKAGE => package.hash().encode(),
+            kind::WATCH_PACKAGE | kind::AGGREGATE_ASSURANCES => package.hash().encode(),
             kind::GET_REPORT | kind::GET_ASSURANCE => guarantee.report_hash().encode(),
             kind::GET_BUNDLE_SHARD => shard.encode(),
             kind::GET_SEGMENT_SHARDS
