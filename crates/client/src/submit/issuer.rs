@@ -43,7 +43,7 @@ impl Issuer<'_> {
         cores.iter().try_for_each(|&core| client.check_core(core))?;
         let (builder, start_time) = (self.key.public(), Instant::now());
         let selector = CoreSelector { client, observer, builder, home_core, start_time };
-        client.monitor_cores(&cores);
+        client.monitor_package_cores(&cores);
         let mut active_core =
             selector.select_first_core(&cores, self.work.extrinsics_len()).await?;
         let (mut submissions, mut used_cores) = (FuturesUnordered::new(), BTreeSet::new());

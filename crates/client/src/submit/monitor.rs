@@ -23,6 +23,9 @@ const ROTATION_LEAD_TIME: Duration = Duration::from_secs(3);
 /// A core is monitored for this many slots after its last use, and for at least `MIN_IDLE_TIMEOUT`.
 const IDLE_SLOTS: u32 = 3;
 const MIN_IDLE_TIMEOUT: Duration = Duration::from_secs(5);
+/// Each probe wakes three validators. Single packages that are further apart than this are therefore
+/// expected at the same interval again, and their core is probed only around that time.
+const MIN_PAUSED_INTERVAL: Duration = Duration::from_secs(2);
 /// Added to half a round trip, for the signing of a package and the copies that precede it.
 const ARRIVAL_MARGIN: Duration = Duration::from_millis(40);
 /// Well below `MAX_CLOCK_SKEW`, for which the next group holds a package that is early.
@@ -37,10 +40,19 @@ pub(crate) struct GroupMonitor {
 
 struct Core {
     last_use: Instant,
+    /// Absent if the core is probed all the time.
+    expected_use: Option<Instant>,
     /// To the most distant of its current guarantors.
     round_trip_time: Duration,
     /// By the end of their rotation.
     groups: BTreeMap<Slot, GroupState>,
+}
+
+impl Core {
+    fn is_paused(&self, now: Instant) -> bool {
+        let is_near = |time| (time - 2 * PROBE_INTERVAL..time + PROBE_INTERVAL).contains(&now);
+        self.expected_use.is_some_and(|time| !is_near(time))
+    }
 }
 
 /// What the probes of one group have shown.
@@ -61,6 +73,15 @@ impl GroupMonitor {
 impl Client {
     /// Monitors `cores`, which must exist, until they have not been passed here for a few slots.
     pub(super) fn monitor_cores(&self, cores: &[CoreIndex]) {
+        self.record_use(cores, false);
+    }
+
+    /// As [`Self::monitor_cores`], for one package. Without a fallback core, the probes may pause.
+    pub(super) fn monitor_package_cores(&self, cores: &[CoreIndex]) {
+        self.record_use(cores, cores.len() == 1);
+    }
+
+    fn record_use(&self, cores: &[CoreIndex], may_pause: bool) {
         let (GroupMonitor { cores: states, tasks }, now) = (&*self.group_monitor, Instant::now());
         states.send_if_modified(|monitored| {
             for &core in cores {
@@ -70,9 +91,17 @@ impl Client {
                     let client = self.with_group_monitor(Arc::new(monitor));
                     let task = tokio::spawn(async move { client.run_monitor(core).await });
                     tasks.lock().insert(core, AbortOnDropHandle::new(task));
-                    Core { last_use: now, round_trip_time: Duration::ZERO, groups: BTreeMap::new() }
+                    Core {
+                        last_use: now,
+                        expected_use: None,
+                        round_trip_time: Duration::ZERO,
+                        groups: BTreeMap::new(),
+                    }
                 };
-                monitored.entry(core).or_insert_with(start_task).last_use = now;
+                let state = monitored.entry(core).or_insert_with(start_task);
+                let interval = now - std::mem::replace(&mut state.last_use, now);
+                state.expected_use =
+                    (may_pause && interval > MIN_PAUSED_INTERVAL).then(|| now + interval);
             }
             false
         });
@@ -148,7 +177,9 @@ impl Client {
             let (start_time, slot) = (Instant::now(), self.get_current_slot());
             let next_slot = parameters.get_rotation(slot).end;
             if !is_next {
-                self.update_group_state(core, slot).await;
+                if !self.expire_paused_state(core, next_slot) {
+                    self.update_group_state(core, slot).await;
+                }
             } else if self.clock.now() + ROTATION_LEAD_TIME >= parameters.get_slot_start(next_slot)
             {
                 self.update_group_state(core, next_slot).await;
@@ -170,6 +201,15 @@ impl Client {
             () = probe_repeatedly(false) => {}
             () = probe_repeatedly(true) => {}
         }
+    }
+
+    /// Returns whether the probes of `core` pause, and then forgets the group that serves until
+    /// `rotation_end`. An unexpected package thus probes that group itself.
+    fn expire_paused_state(&self, core: CoreIndex, rotation_end: Slot) -> bool {
+        self.group_monitor.cores.send_if_modified(|cores| {
+            let paused = cores.get_mut(&core).filter(|core| core.is_paused(Instant::now()));
+            paused.map(|core| core.groups.remove(&rotation_end)).is_some()
+        })
     }
 
     async fn update_group_state(&self, core: CoreIndex, slot: Slot) {
