@@ -31,7 +31,7 @@ pub struct GroupUpdates {
     chain: Arc<Chain>,
     endpoint: Endpoint,
     supervisor: Supervisor,
-    shard_relay: ShardRelay,
+    pub shard_relay: ShardRelay,
 }
 
 impl GroupUpdates {

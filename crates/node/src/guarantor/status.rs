@@ -12,7 +12,9 @@ use tokio::time::{sleep, timeout_at};
 
 use super::{handle::Job, job::JobState};
 use crate::{
+    ShardRelay,
     chain::Chain,
+    distribution::is_relayed,
     request::RequestError,
     timing::{ASSURANCE_STREAM_INTERVAL, BUILDER_VERIFICATION_TIMEOUT, PROGRESS_INTERVAL},
 };
@@ -22,7 +24,7 @@ use crate::{
 pub enum Assembler {
     Guarantor,
     /// The guarantor also does, if the builder is still waiting after it was sent a quorum.
-    Builder,
+    Builder(ShardRelay),
 }
 
 /// Sends statuses until the package is available or this guarantor cannot make it so.
@@ -50,7 +52,13 @@ pub async fn report_status(
         let certification = certify(chain, job, &guarantee);
         let outcome = match assembler {
             Assembler::Guarantor => report_progress_during(job, sender, certification).await?,
-            Assembler::Builder => {
+            Assembler::Builder(shard_relay) => {
+                // Relays serve hosts that are short of CPU time, where each message costs a wake-up.
+                // The last quarter covers what the co-guarantors have yet to forward.
+                if is_relayed(&**chain, shard_relay, &guarantee) {
+                    let near_quorum = wait_for_assurances(job, chain.parameters().quorum() * 3 / 4);
+                    report_progress_during(job, sender, near_quorum).await?;
+                }
                 let fallback = wait_for_builder(chain, job, &guarantee).then(|()| certification);
                 stream_assurances_during(job, sender, fallback).await?
             }
@@ -103,14 +111,20 @@ async fn stream_assurances_during<T>(
 /// Returns once the builder should have verified a quorum, or cannot. False assurances from a
 /// co-guarantor suppress pushes until they are verified here, so a sample of those is at once.
 async fn wait_for_builder(chain: &Arc<Chain>, job: &Job, guarantee: &VerifiedGuarantee) {
+    if wait_for_assurances(job, chain.parameters().quorum()).await
+        && job.collector.verify_forwarded_sample(chain, guarantee).await
+    {
+        sleep(BUILDER_VERIFICATION_TIMEOUT).await;
+    }
+}
+
+/// Returns true once this guarantor knows `min_count` assurances, or false if its scatter ends first.
+async fn wait_for_assurances(job: &Job, min_count: usize) -> bool {
     let mut assurances = job.collector.subscribe();
     tokio::select! {
         biased;
-        _ = assurances.wait_for(|set| set.has_quorum()) => {}
-        _ = job.wait_for(find_scatter_result) => return,
-    }
-    if job.collector.verify_forwarded_sample(chain, guarantee).await {
-        sleep(BUILDER_VERIFICATION_TIMEOUT).await;
+        _ = assurances.wait_for(|set| set.len() >= min_count) => true,
+        _ = job.wait_for(find_scatter_result) => false,
     }
 }
 

@@ -77,7 +77,7 @@ impl Guarantor {
         tokio::select! {
             biased;
             result = serve_builder => result,
-            result = report_status(&self.chain, &job, sender, Assembler::Builder) => result,
+            result = report_status(&self.chain, &job, sender, Assembler::Builder(self.group.shard_relay)) => result,
         }
     }
 
