@@ -4,7 +4,7 @@
 
 ## Method
 
-`RUST_LOG=coreguard_simulation=debug` now prints each final block, event, stored shard and assurance with its host. With that, one `grep` for a report's hash shows its history. A fix changes what a seed does, so a seed that passes afterwards proves little, and each fault of the product has a test of its own. All nine tests of the next sections failed on the product code of ac1a6597.
+`RUST_LOG=coreguard_simulation=debug` now prints each final block, event, stored shard and assurance with its host. With that, one `grep` for a report's hash shows its history. A fix changes what a seed does, so a seed that passes afterwards proves little, and each fault of the product has a test of its own. All nine simulation tests of the next sections failed on the product code of ac1a6597.
 
 ## Faults of the product
 
@@ -15,10 +15,11 @@
 | 920006, by its symptom | Two quotas on a successor of an earlier epoch | It inherited a second quota of its own term, which no predecessor can have assured. | The second quota covers only the predecessor's term. | `successor_inherits_no_quota_of_its_own_term` |
 | 930308, 930998, 931752, 931770, 940092 | `follow` skips certified reports | All were forgeries with a unique package hash. If too few validators answered whether a hash repeats, the follower compared the report with its bundle, and omitted it. So an outage changed its output. | It asks again until two thirds have answered. | `outage_of_the_repetition_check_omits_no_certified_report` |
 | 942260 | `complete_anchor_end` passes a package with a receipt | The package was pending, and one of its 342 correct holders was a predecessor that was down. Its successor's denial completed two thirds. | An index denies only if each earlier key that is still needed does too. | `denial_of_a_successor_completes_no_slot_while_its_predecessor_is_down` |
+| 952441 | A client panics. | A search for schedule records asked a liar twice. Its second page replaced its first, which then had no sender to ask. | A sender can only extend its page. | `page_keeps_a_sender_that_later_contradicts_it` of `recovery` |
 
 In 930304 no receipt could have had that assurance, because a certificate's epoch is never before the guarantee's. The node's review had dismissed the case for that reason. But a confirmation names no epoch, and a client with a slow clock asks the replaced keys. So the product changed, and the check did not.
 
-Four of these five faults are one mistake: a rule spoke of a *validator* where it had to distinguish the keys of an index.
+Four of these six faults are one mistake: a rule spoke of a *validator* where it had to distinguish the keys of an index.
 
 ## Faults of the checks
 
@@ -55,3 +56,11 @@ A key at another index still confirms its old shard of a certified report, since
 
 | Code | Seeds run | Failures |
 |---|---|---|
+| ac1a6597 | 253 from 940000 | 940092, 940128, 940200 |
+| The first fixes, uncommitted | 615 from 942000 | 942182, 942260, 942405 |
+| e4f8c0a3, before its last rebase | 416 from 944000 | None |
+| 8c8a7845 | 94 from 946000 | None |
+| daac44ae | 274 from 948000 | 948138 |
+| **c40de102** | **950000 to 951999** | **None** |
+
+A range that is incomplete was stopped for newer code.

@@ -47,6 +47,13 @@ struct Replies {
 }
 
 impl Replies {
+    /// The wide sample may ask `peer` again. It can then only extend its page, so no page loses a sender.
+    fn add_page(&mut self, peer: PeerDetails, page: Bytes) {
+        if self.pages.get(&peer.id.0).is_none_or(|(_, earlier)| page.starts_with(earlier)) {
+            self.pages.insert(peer.id.0, (peer, page));
+        }
+    }
+
     /// The page of a validator that holds further records starts with the bytes of the shorter page.
     fn list_senders(&self, page: &Bytes) -> Vec<PeerDetails> {
         let senders = self.pages.values().filter(|(_, other)| other.starts_with(page));
@@ -78,7 +85,7 @@ impl Recovery {
         let ask = |peer: PeerDetails| async move {
             let page = fetcher.request_page(&peer, request).await.ok()?;
             if !page.is_empty() {
-                replies.send_modify(|replies| _ = replies.pages.insert(peer.id.0, (peer, page)));
+                replies.send_modify(|replies| replies.add_page(peer, page));
             }
             Some(())
         };
@@ -218,4 +225,24 @@ impl Recovery {
 
 fn contains_peer(peers: &[PeerDetails], peer: &PeerDetails) -> bool {
     peers.iter().any(|other| other.id == peer.id)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::Ipv6Addr;
+
+    use coreguard_protocol::{Validator, development::get_seed};
+
+    use super::*;
+
+    #[test]
+    fn page_keeps_a_sender_that_later_contradicts_it() {
+        let peer = Validator::new(&get_seed(0), (Ipv6Addr::LOCALHOST, 1).into()).to_peer();
+        let (mut replies, pages) = (Replies::default(), ["a", "b", "ac"].map(Bytes::from));
+        let counts = pages.clone().map(|page| {
+            replies.add_page(peer.clone(), page);
+            pages.clone().map(|page| replies.list_senders(&page).len())
+        });
+        assert_eq!(counts, [[1, 0, 0], [1, 0, 0], [1, 0, 1]]);
+    }
 }
