@@ -3,7 +3,7 @@
 It covers 3f4cbbb2 to 6f4cdedc. **Every finding was found by reading, and none was reproduced.** No test ran. Line numbers are those of 6f4cdedc.
 The testbed, the Python package and the transport's change got only a short reading.
 
-Findings 1 and 2 are fixed, the builder's guide states 3 and 4, and the saturation test requires 99% again. The rest is open.
+Findings 1, 2, 3 and 6 are fixed, and so is `Oversize` in 8. The builder's guide states 4, and the saturation test requires 99% again. The rest is open.
 
 ## Findings, worst first
 

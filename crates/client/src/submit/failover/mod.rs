@@ -5,6 +5,8 @@
 //! first, and the next guarantor is started beside it. `journal/failover.md` has the reasons for the
 //! rules and constants.
 
+mod attempt_state;
+
 use std::{
     collections::{BTreeMap, VecDeque},
     time::Duration,
@@ -17,6 +19,7 @@ use coreguard_protocol::{
 use coreguard_runtime::Backoff;
 use tokio::time::Instant;
 
+use self::attempt_state::{Attempt, Timeouts};
 use super::{AttemptError, Lateness, guarantors::SIGNER_COUNT};
 
 /// Three missed progress messages. The round-trip time is added.
@@ -25,9 +28,6 @@ pub(super) const SILENCE_TIMEOUT: Duration = Duration::from_millis(750);
 const FIRST_STATUS_TIMEOUT: Duration = Duration::from_millis(300);
 /// Round trips to the nearest other guarantor: a handshake, the request and one retransmission.
 const FIRST_STATUS_ROUND_TRIPS: u32 = 3;
-/// An upload's rate is judged only after this time, and the round trips in which a window grows.
-const MIN_UPLOAD_SAMPLE_TIME: Duration = Duration::from_millis(450);
-const SLOW_START_ROUND_TRIPS: u32 = 10;
 const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(100), Duration::from_secs(2));
 /// One guarantor may lie, and two refusals leave no pair that could sign.
 const DECISIVE_REFUSAL_COUNT: usize = 2;
@@ -71,18 +71,6 @@ pub(super) enum Phase {
     Waiting,
 }
 
-/// When an attempt is late, besides after [`SILENCE_TIMEOUT`].
-#[derive(Clone, Copy)]
-struct Timeouts {
-    /// Without an advance.
-    stage: Duration,
-    /// In the guarantor's queue.
-    queue: Duration,
-    /// From the start of `Refining` or `Scattering`, since a faulty guarantor can claim to advance.
-    advancing_stage: Option<Duration>,
-    first_status: Option<Instant>,
-}
-
 /// The failover state of one package. A guarantor has at most one attempt at a time.
 #[derive(Debug)]
 pub(super) struct Failover {
@@ -109,24 +97,6 @@ pub(super) struct Failover {
     is_guaranteed: bool,
     /// Whether the signing window has ended, by the local clock or by two guarantors' clocks.
     is_window_closed: bool,
-}
-
-#[derive(Debug)]
-struct Attempt {
-    start_time: Instant,
-    round_trip_time: Duration,
-    last_message_time: Instant,
-    last_advance_time: Instant,
-    stage_start_time: Instant,
-    progress: Progress,
-    /// Whether both the furthest stage and the last reported one are `Refining`.
-    is_refining: bool,
-    /// When its guarantor can no longer sign. Present once the next group has taken over.
-    release_deadline: Option<Instant>,
-    is_late: bool,
-    is_verifying: bool,
-    /// Whether it is part of a split upload, and has no status yet.
-    is_awaited: bool,
 }
 
 /// How a guarantor's earlier attempts ended.
@@ -499,68 +469,6 @@ impl Failover {
 fn is_final_for_guarantor(reason: Reason) -> bool {
     reason.is_permanent()
         || matches!(reason, Reason::AnchoredBeforeStart | Reason::ConflictingReport)
-}
-
-impl Attempt {
-    fn new(now: Instant) -> Self {
-        Self {
-            start_time: now,
-            round_trip_time: Duration::ZERO,
-            last_message_time: now,
-            last_advance_time: now,
-            stage_start_time: now,
-            progress: Progress { stage: Stage::Receiving, count: 0 },
-            is_refining: false,
-            release_deadline: None,
-            is_late: false,
-            is_verifying: false,
-            is_awaited: false,
-        }
-    }
-
-    /// Returns when the attempt becomes late, unless it already is or is being verified.
-    fn get_timeout(&self, timeouts: Timeouts) -> Option<(Instant, Lateness)> {
-        let Self { round_trip_time, progress: Progress { stage, .. }, .. } = *self;
-        let stage_timeout = if self.is_refining { timeouts.queue } else { timeouts.stage };
-        let deadlines = [
-            (self.last_message_time + SILENCE_TIMEOUT + round_trip_time, Lateness::Silent),
-            (self.last_advance_time + stage_timeout + round_trip_time, Lateness::Stalled(stage)),
-        ];
-        let stage_end = (timeouts.advancing_stage.filter(|_| stage >= Stage::Refining))
-            .map(|timeout| (self.stage_start_time + timeout, Lateness::Stalled(stage)));
-        let release_end = (self.release_deadline.filter(|_| self.is_refining))
-            .map(|deadline| (deadline, Lateness::Stalled(stage)));
-        (deadlines.into_iter())
-            .chain(stage_end)
-            .chain(release_end)
-            .chain(timeouts.first_status.map(|deadline| (deadline, Lateness::Silent)))
-            .min_by_key(|&(deadline, _)| deadline)
-            .filter(|_| !self.is_late && !self.is_verifying)
-    }
-
-    /// Returns the upload's bytes per second if, at that rate, the rest takes more than `limit`.
-    fn find_slow_rate(
-        &self,
-        now: Instant,
-        received_len: u32,
-        upload_len: usize,
-        limit: Duration,
-    ) -> Option<f64> {
-        let age = now - self.start_time;
-        // A guarantor resolves imports before it reads, so only an upload in motion has a rate.
-        if self.progress.stage != Stage::Receiving
-            || !(1..received_len).contains(&self.progress.count)
-            || age <= MIN_UPLOAD_SAMPLE_TIME.max(self.round_trip_time * SLOW_START_ROUND_TRIPS)
-        {
-            return None;
-        }
-        // The average understates a rate that is rising, and the last interval one that paused.
-        let recent_len = received_len - self.progress.count;
-        let recent_rate = f64::from(recent_len) / (now - self.last_advance_time).as_secs_f64();
-        let rate = (f64::from(received_len) / age.as_secs_f64()).max(recent_rate);
-        let remaining_len = (upload_len - received_len as usize) as f64;
-        (remaining_len > rate * limit.as_secs_f64()).then_some(rate)
-    }
 }
 
 #[cfg(test)]
