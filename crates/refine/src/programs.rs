@@ -80,7 +80,7 @@ impl Program {
             Self::Compute => run_compute(input, round_count)?,
             Self::Publish => run_publish(input)?,
             Self::PublishTransposed => match run_transposed(input)? {
-                Some(output) => output,
+                Some([output, exports]) => (output, exports),
                 None => return Ok(ItemOutput::from_error(WorkError::Panic, 0)),
             },
         };

@@ -125,16 +125,14 @@ fn copy_cell(target: &mut [u8], source: &[u8]) {
 }
 
 /// Returns the output and the exports of [`Program::PublishTransposed`], or `None` if it panics.
-pub(crate) fn run_transposed(
-    input: &ItemInput<'_>,
-) -> Result<Option<(Vec<u8>, Vec<u8>)>, RefineFailure> {
+pub(crate) fn run_transposed(input: &ItemInput<'_>) -> Result<Option<[Vec<u8>; 2]>, RefineFailure> {
     let Some(layout) = Transposition::from_item(input.item) else { return Ok(None) };
     let exports = layout.gather_exports(input.joined_extrinsics, input)?;
     // Readers expect zeros after a file. Clearing the padding would end the overlap that a quota counts on.
     let padding = &exports[layout.file_len..];
     let file_len =
         layout.file_len + padding.iter().rposition(|&byte| byte != 0).map_or(0, |i| i + 1);
-    Ok(Some(((file_len as u32).to_le_bytes().to_vec(), exports)))
+    Ok(Some([(file_len as u32).to_le_bytes().to_vec(), exports]))
 }
 
 /// Returns whether each shard of `package` will [overlap](Code::measure_overlap), whatever its
