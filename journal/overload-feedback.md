@@ -63,3 +63,20 @@ The validators take 24 of the 32 CPUs on average, so the path has to become chea
 - Background work grows with a network's age, whatever the load. With 6 s slots, the same packages took 21 CPU-seconds per slot at first and 27 to 30 from slot 20 on, when
   the monitors' surveys (CE 232 and 242) had started. Compare a run's late slots with a run that has no burst.
 - Shards that are pushed directly give no such measure.
+
+## Without relays
+Once small shards went directly, the same simulation was run with `ShardRelay::Never`. It collapsed too. One seed each:
+
+| | Receipts in the burst | On time after |
+|---|---|---|
+| Calls | 39% | 0.8% |
+| Direct replies count as queueing delay, and lengthen the retry of an overdue call | 42% | 0.8% |
+| An overloaded validator takes an imported root from its own store, if the delay is 10 ms | 66% | 96.8% |
+| **The same at any delay, and no aggregators in an overload** | 67% | 95.2% |
+
+**Wrong guess: that the missing measure was the cause.** Counting streams by kind showed up to 6,100 CE 205 lookups per second, against none before the burst. The overload delays the comparison of listings, so validators
+stop counting as synced. Each import by root then polled 24 or more peers although its guarantee was stored, which delayed the listings further. A stored guarantee of a root can at worst cost a retry.
+
+**Still open:** for at least six slots after the backlog has drained, repair and listings hold the queueing delay at about 10 ms, and one package in 20 takes 1.0 to 1.3 s. The test is an expected failure.
+
+On processes, `cadence-relays` passed with relays and without, once each (`direct-or-relayed.md`).

@@ -1,0 +1,20 @@
+# The shards of a slow cosigner
+
+## Problem
+In the second run of `target-cadence` on 256 machines (1d960b26), 80% of the late blocks had one dead guarantor and one on a machine that lost 35 to 60% of its CPU time.
+The healthy guarantor waited 150 to 820 ms for the second signature, and then up to 610 ms for the quorum, of which the slow member pushed half.
+The takeover began only after twice the median reply time. It also took half of the shortfall, although no other guarantor was left for the rest.
+
+## Options
+| Option | Verdict |
+|---|---|
+| With one guarantor absent, the other two always push everything | Not built: 40% more pushes with 200 down |
+| A slow member reports its timer lag | Not built: it needs a new group update, which 0.3.0 refuses |
+| Take over when the member's assurances are late | A distant healthy member's first assurances take as long |
+| **A late signature predicts a late scatter** | Chosen |
+
+Distance delays a signature by at most one round trip between the two guarantors. If the second signature is 40 ms later than that, both others are slow or absent, and this guarantor pushes all small shards.
+That holds for 3 s, because a slow machine still signs a light package on time. The duplicates draw on the retry budget, and stop once replies show an overload.
+A guarantor whose only partner is overdue now also takes over the whole shortfall.
+
+`guarantor_does_not_wait_for_the_shards_of_a_late_cosigner` tests it in virtual time. Its gain on real machines is in `cadence-at-full-size.md`, together with other changes.
