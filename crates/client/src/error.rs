@@ -57,6 +57,8 @@ pub enum Error {
     TooFewListings { required: usize, actual: usize },
     #[error("package {} neither published a file nor gave one to a PVM program; fetch its bundle or segments", to_hex(.0))]
     NotAFile(WorkPackageHash),
+    #[error("the range {start}..{end} is not within the file's {file_len} bytes")]
+    InvalidRange { start: u64, end: u64, file_len: u64 },
     #[error(
         "the segments root does not identify one file, because packages {} and {} both have it; \
          select one by its package hash",

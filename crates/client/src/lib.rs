@@ -2,7 +2,8 @@
 //!
 //! A [`Client`] submits packages with failover and reads them back. It trusts no validator: each
 //! guarantee, certificate, bundle and segment is verified before it is returned.
-//! A [`ChainSubmitter`] pipelines the blocks of a rollup.
+//! A [`ChainSubmitter`] pipelines the blocks of a rollup, and [`Client::submit_file`] publishes a
+//! file of any size.
 //! `examples/rollup` is a complete rollup, and [`authority`] keeps a network's schedule signed.
 //!
 //! With `coreguard devnet --dir devnet` running:
@@ -47,6 +48,7 @@ mod ledger;
 mod listing;
 mod local_report;
 mod local_run;
+mod multipart;
 mod network_time;
 mod program_input;
 mod read;
@@ -69,6 +71,7 @@ pub use follow::{Cursor, Follower, PackageFilter};
 pub use ledger::{FinalPackage, LedgerCursor, LedgerFollower, ProvenSlots, Verdict};
 pub use listing::ListedPage;
 pub use local_run::LocalRun;
+pub use multipart::{FileError, FileJournal, FileOptions, FilePart, FileProgress, FileReceipt};
 pub use program_input::{is_program_input, may_have_program_input};
 pub use read::{compute_file_root, is_published_file};
 pub use status::{NetworkStatus, ReplacedValidator, RollupStatus, ValidatorStatus};

@@ -1,13 +1,17 @@
 //! Reading packages back: guarantees, bundles, segments, files and fresh receipts.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    ops::{Bound, Range, RangeBounds},
+    sync::Arc,
+    time::Duration,
+};
 
 use bytes::Bytes;
 use coreguard_coding::Exports;
 use coreguard_network::TrafficClass;
 use coreguard_protocol::{
     Package, Refusal, SEGMENT_LEN, SegmentTreeRoot, VerifiedBundle, VerifiedGuarantee,
-    VerifiedReceipt, messages::GuaranteeKey,
+    VerifiedReceipt, WorkReport, messages::GuaranteeKey,
 };
 use coreguard_recovery::{
     Error::{RootUnavailable, Unavailable},
@@ -180,15 +184,33 @@ impl Client {
         guarantee: &VerifiedGuarantee,
         source: Source,
     ) -> Result<Bytes, Error> {
+        self.fetch_file_range(guarantee, .., source).await
+    }
+
+    /// As [`Self::fetch_file`], for the bytes in `range`. Of a published file, it fetches only the
+    /// segments that have those.
+    pub async fn fetch_file_range(
+        &self,
+        guarantee: &VerifiedGuarantee,
+        range: impl RangeBounds<u64>,
+        source: Source,
+    ) -> Result<Bytes, Error> {
+        let resolve = |file_len: usize| {
+            resolve_range(range, file_len as u64)
+                .map(|range| (range.start as usize, range.end as usize))
+        };
         let not_a_file = || Error::NotAFile(guarantee.package_hash());
         if may_have_program_input(guarantee) {
             let bundle = self.fetch_bundle(guarantee, source).await?;
-            let range = locate_program_input(bundle.package()).ok_or_else(not_a_file)?;
-            return Ok(bundle.encoded().slice(range));
+            let input = locate_program_input(bundle.package()).ok_or_else(not_a_file)?;
+            let (start, end) = resolve(input.len())?;
+            return Ok(bundle.encoded().slice(input).slice(start..end));
         }
-        let file_len = get_file_len(guarantee).ok_or_else(not_a_file)?;
-        let indices: Vec<u16> = (0..guarantee.export_count()).collect();
-        Ok(self.fetch_segments(guarantee, &indices, source).await?.slice(..file_len))
+        let (start, end) = resolve(get_file_len(guarantee).ok_or_else(not_a_file)?)?;
+        let indices =
+            Vec::from_iter((start / SEGMENT_LEN) as u16..end.div_ceil(SEGMENT_LEN) as u16);
+        let segments = self.fetch_segments(guarantee, &indices, source).await?;
+        Ok(segments.slice(start % SEGMENT_LEN..).slice(..end - start))
     }
 
     /// Asks the validators that now hold the shards of `guarantee` for a fresh receipt.
@@ -253,9 +275,33 @@ pub fn compute_file_root(file: &[u8]) -> Option<SegmentTreeRoot> {
 
 /// Returns the output of the package's only work item, if that is a successful `publish`.
 pub(crate) fn get_file_len(guarantee: &VerifiedGuarantee) -> Option<usize> {
-    let [digest] = &guarantee.report().results[..] else { return None };
+    get_output_len(guarantee.report())
+}
+
+/// As [`get_file_len`], for a report that need not be verified.
+pub(crate) fn get_output_len(report: &WorkReport) -> Option<usize> {
+    let [digest] = &report.results[..] else { return None };
     let file_len = u32::from_le_bytes(digest.result.as_ref().ok()?[..].try_into().ok()?) as usize;
     let is_file = Program::from_code_hash(&digest.code_hash).is_some_and(Program::is_publishing)
-        && file_len.div_ceil(SEGMENT_LEN) == usize::from(guarantee.export_count());
+        && file_len.div_ceil(SEGMENT_LEN) == usize::from(report.package_spec.exports_count);
     is_file.then_some(file_len)
+}
+
+/// Returns the offsets of `range`, if it is within a file of `file_len` bytes.
+pub(crate) fn resolve_range(
+    range: impl RangeBounds<u64>,
+    file_len: u64,
+) -> Result<Range<u64>, Error> {
+    let start = match range.start_bound() {
+        Bound::Included(&start) => start,
+        Bound::Excluded(start) => start.saturating_add(1),
+        Bound::Unbounded => 0,
+    };
+    let end = match range.end_bound() {
+        Bound::Included(end) => end.saturating_add(1),
+        Bound::Excluded(&end) => end,
+        Bound::Unbounded => file_len.max(start),
+    };
+    let is_valid = start <= end && end <= file_len;
+    is_valid.then_some(start..end).ok_or(Error::InvalidRange { start, end, file_len })
 }

@@ -2,7 +2,7 @@
 
 use std::{fmt::Display, io};
 
-use coreguard_client::{Cause, ChainError, Error, Evidence, JournalError, SubmitError};
+use coreguard_client::{Cause, ChainError, Error, Evidence, FileError, JournalError, SubmitError};
 use coreguard_protocol::{ReceiptError, Refusal};
 use coreguard_recovery::Error as RecoveryError;
 use pyo3::{
@@ -97,6 +97,7 @@ fn is_invalid_argument(error: &Error) -> bool {
         error,
         Error::UnknownCore { .. }
             | Error::ForeignCursor
+            | Error::InvalidRange { .. }
             | Error::Recovery(SegmentIndexOutOfRange { .. } | TooManySegments(_))
     )
 }
@@ -131,6 +132,31 @@ impl From<ChainError> for Exception {
             ChainError::BadMaxInFlight(_)
             | ChainError::BadParentImport { .. }
             | ChainError::OtherBlock(_) => PyValueError::new_err(message),
+        })
+    }
+}
+
+impl From<FileError> for Exception {
+    fn from(error: FileError) -> Self {
+        let message = error.to_string();
+        Self(match error {
+            FileError::Io { source, .. } | FileError::Output(source) => {
+                io::Error::new(source.kind(), message).into()
+            }
+            FileError::Modified(_)
+            | FileError::Unauthorized(_)
+            | FileError::InsufficientBudget(_) => PyValueError::new_err(message),
+            FileError::Submit { source, .. } => convert_submit_error(&source, message),
+            FileError::ExpiredPart(_) => UnavailableError::new_err(message),
+            FileError::PartReceipt { source: ReceiptError::UnconfirmedValidators(_), .. } => {
+                UnconfirmedReceiptError::new_err(message)
+            }
+            FileError::InvalidReceipt { .. }
+            | FileError::PartReceipt { .. }
+            | FileError::OtherFile(_) => InvalidDataError::new_err(message),
+            FileError::Fetch { source, .. } => convert_error(&source),
+            FileError::Journal(error) => convert_journal_error(&error),
+            FileError::Client(error) => convert_error(&error),
         })
     }
 }

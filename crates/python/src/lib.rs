@@ -14,6 +14,7 @@ mod call;
 mod chain;
 mod client;
 mod errors;
+mod file;
 mod follower;
 mod journal;
 mod network;
@@ -32,6 +33,7 @@ mod _native {
         call::Call,
         chain::{ChainSubmitter, PendingBlock},
         client::Client,
+        file::verify_file_receipt,
         follower::{Cursor, Follower, LedgerCursor, LedgerFollower},
         journal::Journal,
         network::{Network, Parameters, load_secret_key, verify_receipt},

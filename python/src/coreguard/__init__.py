@@ -7,6 +7,7 @@ from ._native import (
     Journal,
     LedgerCursor,
     Network,
+    verify_file_receipt,
     verify_receipt,
 )
 from .builder import build_package, load_key
@@ -34,6 +35,8 @@ from .values import (
     Bundle,
     Certificate,
     Description,
+    FileProgress,
+    FileReceipt,
     Guarantee,
     Import,
     ListedPackage,
@@ -60,6 +63,8 @@ __all__ = [
     "Description",
     "ExpiredCursorError",
     "ExpiredError",
+    "FileProgress",
+    "FileReceipt",
     "FinalPackage",
     "Follower",
     "Guarantee",
@@ -89,5 +94,6 @@ __all__ = [
     "WorkError",
     "build_package",
     "load_key",
+    "verify_file_receipt",
     "verify_receipt",
 ]

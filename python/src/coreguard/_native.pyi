@@ -8,6 +8,7 @@ from typing import Any, Final, Generic, Self, TypeAlias, TypeVar, final
 
 from .values import (
     Bundle,
+    FileReceipt,
     Guarantee,
     Import,
     JournalEntry,
@@ -44,6 +45,7 @@ __all__ = [
     "load_secret_key",
     "receive_message",
     "start_runtime",
+    "verify_file_receipt",
     "verify_receipt",
 ]
 
@@ -72,6 +74,9 @@ def compute_file_root(data: bytes) -> bytes | None: ...
 def is_segment_proven(
     segments_root: bytes, index: int, data: bytes, proof: Sequence[bytes]
 ) -> bool: ...
+def verify_file_receipt(
+    network: Network, receipt_path: str | PathLike[str], path: str | PathLike[str] | None = None
+) -> FileReceipt: ...
 def verify_receipt(
     network: Network, contents: bytes, *, allow_unconfirmed: bool = False
 ) -> Receipt: ...
@@ -198,6 +203,16 @@ class Client:
         timeout_secs: float,
         is_checked: bool,
     ) -> Call[Receipt]: ...
+    def submit_file(
+        self,
+        secret_key: bytes,
+        paths: tuple[Path, Path, Path],
+        cores: Sequence[int],
+        timeout_secs: float,
+    ) -> Call[FileReceipt]: ...
+    def download_file(
+        self, paths: tuple[Path, Path], offset: int, length: int | None, from_shards: bool
+    ) -> Call[int]: ...
     def compute_report(
         self, package: Package, refinements: Sequence[Refinement] | None
     ) -> Call[Report]: ...

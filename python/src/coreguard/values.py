@@ -181,6 +181,26 @@ class Receipt:
 
 
 @dataclass(frozen=True)
+class FileReceipt:
+    """What the verified receipt of a file of any size says."""
+
+    file_size: int
+    builder: bytes | None
+    """The builder's public key. It is `None` for the receipt of a single package."""
+    package_hashes: tuple[bytes, ...] = field(repr=False)
+    """The package of each part, in the file's order."""
+    retention_end_slot: int
+    """The slot in which the retention of the oldest part ends."""
+
+
+class FileProgress(NamedTuple):
+    """The bytes of a file that are certified, or those of a range that are written."""
+
+    completed_size: int
+    total_size: int
+
+
+@dataclass(frozen=True)
 class ListedPackage:
     """A verified guarantee, and whether a quorum confirms that it holds the report's shards."""
 

@@ -4,17 +4,22 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use coreguard_client::{
-    Client, PackageBuilder, is_program_input, is_published_file, may_have_program_input,
+    Client, FileReceipt, PackageBuilder, is_program_input, is_published_file,
+    may_have_program_input,
 };
 use coreguard_ledger::{FinalityProof, ProofError};
 use coreguard_protocol::{
-    ChainView, Package, ReceiptError, Schedule, VerifiedBundle, VerifiedGuarantee, VerifiedReceipt,
+    ChainView, Package, Receipt, ReceiptError, Schedule, VerifiedBundle, VerifiedGuarantee,
+    VerifiedReceipt,
 };
 use coreguard_runtime::{Clock, SystemClock};
 
 use super::proof::describe_proof;
 use crate::{
-    inputs::{MAX_RECEIPT_LEN, NetworkArg, load_records, parse_receipt, read_bytes},
+    inputs::{
+        NetworkArg, is_file_receipt, load_records, open_input, parse_receipt, read_bytes,
+        read_receipt_bytes,
+    },
     output::{Report, print_progress},
 };
 
@@ -75,9 +80,8 @@ impl<'a> Verifier<'a> {
     }
 
     /// Returns the receipt, and whether a source other than itself names its validators.
-    async fn verify_receipt(&mut self, contents: &[u8]) -> Result<(VerifiedReceipt, bool)> {
+    async fn verify_receipt(&mut self, receipt: Receipt) -> Result<(VerifiedReceipt, bool)> {
         let (args, path) = (self.args, self.args.receipt.display());
-        let receipt = parse_receipt(&args.receipt, contents)?;
         let result = match receipt.clone().verify_with_schedule(&self.schedule) {
             _ if args.online => match self.get_client()?.verify_receipt_online(receipt).await {
                 Err(coreguard_client::Error::Receipt(error)) => Err(error),
@@ -105,6 +109,35 @@ impl<'a> Verifier<'a> {
             _ => "is not a valid receipt",
         };
         Ok((result.with_context(|| format!("{path} {verdict}"))?, true))
+    }
+
+    /// Verifies the receipt of a file of several parts.
+    async fn verify_parts(&mut self) -> Result<Report> {
+        let (args, path) = (self.args, self.args.receipt.display());
+        ensure!(
+            args.bundle.is_none(),
+            "--bundle needs the receipt of one package, but {path} has several"
+        );
+        let receipt = FileReceipt::open(&args.receipt, self.schedule.network())?;
+        let (file, mut is_authority_confirmed) =
+            (args.file.as_deref().map(open_input).transpose()?, true);
+        let verify_part = async |index, part| {
+            // Lets a signal end the command.
+            tokio::task::yield_now().await;
+            let result = self.verify_receipt(part).await;
+            let (part, is_confirmed) = result.with_context(|| format!("part {index}"))?;
+            is_authority_confirmed &= is_confirmed;
+            anyhow::Ok(part)
+        };
+        receipt.verify_with(file, verify_part).await?;
+        let parameters = self.schedule.parameters();
+        let is_expired =
+            parameters.get_slot(SystemClock.now()) >= receipt.get_expiry_slot(parameters);
+        Ok(Report::from_file_receipt(parameters, &receipt)
+            .with("is_valid", true)
+            .with("is_authority_confirmed", is_authority_confirmed)
+            .with("is_expired", is_expired)
+            .with_part_hashes(&receipt))
     }
 
     async fn verify_proof(&mut self, proof: FinalityProof) -> Result<Report> {
@@ -173,7 +206,10 @@ pub async fn run(args: Args) -> Result<Report> {
 }
 
 async fn check_files(args: &Args, verifier: &mut Verifier<'_>) -> Result<Report> {
-    let contents = read_bytes(&args.receipt, MAX_RECEIPT_LEN)?;
+    if is_file_receipt(&args.receipt) {
+        return verifier.verify_parts().await;
+    }
+    let contents = read_receipt_bytes(&args.receipt)?;
     match FinalityProof::from_bytes(&contents) {
         Err(ProofError::Magic) => {}
         proof => {
@@ -182,7 +218,8 @@ async fn check_files(args: &Args, verifier: &mut Verifier<'_>) -> Result<Report>
             return verifier.verify_proof(proof.with_context(describe_error)?).await;
         }
     }
-    let (receipt, is_authority_confirmed) = verifier.verify_receipt(&contents).await?;
+    let (receipt, is_authority_confirmed) =
+        verifier.verify_receipt(parse_receipt(&args.receipt, &contents)?).await?;
     let package = verifier.find_package(receipt.guarantee()).await?;
     if let Some(path) = &args.file
         && may_have_program_input(receipt.guarantee())

@@ -223,14 +223,13 @@ fn bad_submissions_fail_with_their_cause_and_submit_nothing() {
     let workspace = Workspace::new();
     let _devnet = workspace.start_devnet("");
     workspace.generate_file("file", 100);
-    workspace.generate_file("large", 12_607_489);
     workspace.run_json("keygen --output other.key");
     let unknown_hash = "ab".repeat(32);
     for (arguments, expected_code, expected_message) in [
         ("--core 0 --file file --receipt missing/receipt", 1, "cannot write missing/receipt"),
         ("--core 0 --file file --receipt net", 1, "not a regular file"),
         ("--core 0 --file file --receipt net/builder.key", 1, "also an input"),
-        ("--core 0 --file large --receipt receipt", 1, "limit of 12607488 bytes"),
+        ("--core 0 --file /dev/zero --receipt receipt", 1, "limit of 12607488 bytes"),
         ("--core 2 --file file --receipt receipt", 1, "core is 2"),
         (
             "--core 0 --file file --receipt receipt --import 0x12:0",

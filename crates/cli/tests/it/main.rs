@@ -5,6 +5,7 @@ mod addresses;
 mod compatibility;
 mod devnet;
 mod evm;
+mod files;
 mod follow;
 mod gateway;
 mod gateway_client;

@@ -1,5 +1,7 @@
 //! `coreguard submit`.
 
+mod multipart;
+
 use std::{
     collections::BTreeMap,
     ops::RangeInclusive,
@@ -10,8 +12,8 @@ use std::{
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use coreguard_client::{
-    Cause, Client, EventKind, Journal, JournalEntry, PackageBuilder, ReportCheck, SubmitError,
-    SubmitEvent, SubmitOptions, Work, files,
+    Cause, Client, EventKind, Journal, JournalEntry, PackageBuilder, ReportCheck, ReportMismatch,
+    SubmitError, SubmitEvent, SubmitOptions, Work, files,
 };
 use coreguard_protocol::{
     CoreIndex, Hash, Package, Reason, RootIdentifier, SigningKey, VerifiedReceipt,
@@ -28,6 +30,8 @@ use crate::{
 
 const INTERRUPTION_MESSAGE: &str =
     "interrupted; the package's outcome is unknown: run the same command again to resume";
+const UNAUTHORIZED_ADVICE: &str = "check --key and --core against [[rollups]] in the authority's \
+    desired-state file; a new entry takes effect only after the epochs that were already signed";
 /// Failover outlasts a dead group, but a dead network is reported soon after this delay.
 const REACHABILITY_CHECK_DELAY: Duration = Duration::from_secs(2);
 
@@ -38,10 +42,12 @@ pub struct Args {
     /// The builder's key file
     #[arg(long, value_name = "FILE")]
     key: PathBuf,
-    /// The core to submit to
+    /// The core to submit to. A file above 12,607,488 bytes also uses the other authorized cores,
+    /// or only those of --fallback-core
     #[arg(long)]
     core: CoreIndex,
-    /// The file to publish, of at most 12,607,488 bytes; with --program, its extrinsic 0
+    /// The file to publish; with --program, its extrinsic 0. With that, with imports or from a pipe,
+    /// it must fit one package
     #[arg(long, value_name = "FILE", required_unless_present = "program")]
     file: Option<PathBuf>,
     /// The PVM program to run, as `cargo jam-build` writes it
@@ -71,7 +77,7 @@ pub struct Args {
     /// Trust the guarantors, and do not fetch the imports and compute the report here too
     #[arg(long)]
     skip_report_check: bool,
-    /// When to give up
+    /// When to give up on a package
     #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u64).range(1..))]
     #[arg(default_value_t = SubmitOptions::default().timeout.as_secs())]
     timeout_secs: u64,
@@ -87,6 +93,9 @@ struct Import {
 }
 
 pub fn run(args: Args, is_json: bool) -> Result<Report> {
+    if let Some(path) = multipart::find_large_file(&args) {
+        return multipart::run(&args, path, is_json);
+    }
     let (report, journal) =
         run_until_shutdown(submit_package(args))?.context(INTERRUPTION_MESSAGE)?;
     report.print(is_json)?;
@@ -230,10 +239,13 @@ fn find_journaled_count(
 /// The default name depends on the work, so that other work may use the same `--receipt`.
 fn get_journal_path(args: &Args, client: &Client, work: &Work, key: &SigningKey) -> PathBuf {
     args.journal.clone().unwrap_or_else(|| {
-        let id = to_hex(&work.sign(client.network(), args.core, 0, key).hash());
-        let prefix = if is_stream(&args.receipt) { Path::new("coreguard") } else { &args.receipt };
-        prefix.with_added_extension(format!("{}.journal", &id[2..18]))
+        get_default_journal_path(args, &work.sign(client.network(), args.core, 0, key).hash().0)
     })
+}
+
+fn get_default_journal_path(args: &Args, id: &Hash) -> PathBuf {
+    let prefix = if is_stream(&args.receipt) { Path::new("coreguard") } else { &args.receipt };
+    prefix.with_added_extension(format!("{}.journal", &to_hex(id)[2..18]))
 }
 
 fn open_journal(args: &Args, client: &Client, work: &Work, key: &SigningKey) -> Result<Journal> {
@@ -252,12 +264,23 @@ async fn submit_work(
     key: &SigningKey,
     journal: &Journal,
 ) -> Result<VerifiedReceipt, SubmitError> {
+    let options = build_options(args);
+    let submission =
+        client.submit_resumable(work, key, args.core, &args.fallback_cores, journal, options);
+    run_while_reachable(client, submission).await
+}
+
+fn build_options(args: &Args) -> SubmitOptions {
     let timeout = Duration::from_secs(args.timeout_secs);
     let report_check =
         if args.skip_report_check { ReportCheck::Skip } else { ReportCheck::default() };
-    let options = SubmitOptions { timeout, on_event: Some(Arc::new(print_event)), report_check };
-    let submission =
-        client.submit_resumable(work, key, args.core, &args.fallback_cores, journal, options);
+    SubmitOptions { timeout, on_event: Some(Arc::new(print_event)), report_check }
+}
+
+async fn run_while_reachable<T, E: From<coreguard_client::Error>>(
+    client: &Client,
+    submission: impl Future<Output = Result<T, E>>,
+) -> Result<T, E> {
     let check_reachable = async {
         sleep(REACHABILITY_CHECK_DELAY).await;
         client.check_reachable().await
@@ -273,25 +296,14 @@ async fn submit_work(
 fn handle_failure(error: SubmitError, journal: Journal) -> anyhow::Error {
     let mut lines = vec![error.to_string()];
     if error.get_refusal().is_some_and(|refusal| refusal.reason == Reason::Unauthorized) {
-        lines.push(
-            "check --key and --core against [[rollups]] in the authority's desired-state file; \
-             a new entry takes effect only after the epochs that were already signed"
-                .into(),
-        );
+        lines.push(UNAUTHORIZED_ADVICE.into());
     } else if matches!(error, SubmitError::Timeout { cause: Cause::NoAnswer, .. }) {
         lines.push("check the network with `coreguard status`".into());
     }
     if error.is_final() || journal.list_entries().is_empty() {
         lines.extend(journal.remove().err().map(|error| error.to_string()));
     } else if let SubmitError::ReportMismatch(mismatch) = error {
-        let path = journal.path().with_extension("mismatch");
-        lines.push(match write_output(&path, &mismatch.receipt.to_receipt().to_bytes()) {
-            Ok(()) => format!(
-                "anyone can confirm this with `coreguard audit --receipt {}`",
-                path.display()
-            ),
-            Err(error) => format_error(&error),
-        });
+        lines.push(save_mismatch(&mismatch, journal.path()));
         lines.push(format!(
             "to publish a new package, delete {} and use another core or a later rotation",
             journal.path().display()
@@ -304,6 +316,17 @@ fn handle_failure(error: SubmitError, journal: Journal) -> anyhow::Error {
         ));
     }
     anyhow!(lines.join("\n"))
+}
+
+/// Writes the false receipt beside the journal, and returns a line that says so.
+fn save_mismatch(mismatch: &ReportMismatch, journal_path: &Path) -> String {
+    let path = journal_path.with_extension("mismatch");
+    match write_output(&path, &mismatch.receipt.to_receipt().to_bytes()) {
+        Ok(()) => {
+            format!("anyone can confirm this with `coreguard audit --receipt {}`", path.display())
+        }
+        Err(error) => format_error(&error),
+    }
 }
 
 fn add_imports(
