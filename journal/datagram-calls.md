@@ -25,6 +25,7 @@ Two changes came with it. The plan, which visits every validator, is polled at m
 |---|---|---|---|---|
 | ac1a6597, where relays batch most incoming shards | 989 | 27,300 | 27,300 | 613 |
 | Direct pushes on streams, two threads, with a commit for nearly each shard | 2,000 | 33,700 | 34,300 | 553 |
+| The same with three threads on three CPUs | 1,466 | 38,900 | 34,500 | 532 |
 | Calls, commits every 10 ms, three threads on three CPUs | 753 | 31,100 | 26,300 | 517 |
 | The same with one thread on two CPUs | 553, 700, 718 | 5,100 to 6,200 | 26,200 | 533, 547 |
 

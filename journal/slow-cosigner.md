@@ -17,4 +17,4 @@ Distance delays a signature by at most one round trip between the two guarantors
 That holds for 3 s, because a slow machine still signs a light package on time. The duplicates draw on the retry budget, and stop once replies show an overload.
 A guarantor whose only partner is overdue now also takes over the whole shortfall.
 
-`guarantor_does_not_wait_for_the_shards_of_a_late_cosigner` tests it in virtual time. Its gain on real machines is in `cadence-at-full-size.md`, together with other changes.
+`guarantor_does_not_wait_for_the_shards_of_a_late_cosigner` tests it in virtual time. Its gain on real machines was not measured by itself.
