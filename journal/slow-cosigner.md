@@ -17,4 +17,7 @@ Distance delays a signature by at most one round trip between the two guarantors
 That holds for 3 s, because a slow machine still signs a light package on time. The duplicates draw on the retry budget, and stop once replies show an overload.
 A guarantor whose only partner is overdue now also takes over the whole shortfall.
 
-`guarantor_does_not_wait_for_the_shards_of_a_late_cosigner` tests it in virtual time. Its gain on real machines was not measured by itself.
+`guarantor_does_not_wait_for_the_shards_of_a_late_cosigner` requires a receipt within 660 ms in virtual time, and takes 956 without the rule. Its gain on real machines was not measured by itself.
+
+**Possible cost:** `cadence-sample --sample-groups 3` at 0290e6e9, on a busy host, stored 11% duplicates. Earlier samples of one group had none. The cause was not traced to this rule or to the takeover of an unsigned guarantor.
+That run passed, with a p99 of 541 ms for heavy packages and 316 for light ones.

@@ -250,7 +250,7 @@ async fn record_slot_usage(node: &Node, timebase: Timebase, recorder: &Recorder,
     for run_slot in first_slot.. {
         let current = measure_at(run_slot + 1).await;
         let mut usage = current.clone() - &previous;
-        usage.pacer_bits = usage.elapsed_us * u64::from(node.get_status().network.send_rate_mbit);
+        usage.pacer_bits = usage.elapsed_us * node.get_status().network.send_rate_mbit;
         recorder.append(ValidatorEvent::SlotEnded { run_slot, usage });
         previous = current;
     }
