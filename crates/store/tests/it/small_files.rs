@@ -315,17 +315,19 @@ fn a_log_without_tail_copies_is_read_and_continued() {
 }
 
 #[test]
-#[should_panic(expected = "the value has gone back")]
 fn destroyed_overwrite_on_a_full_disk_keeps_the_previous_value() {
-    let disk = MemoryFileSystem::new(1);
-    open_store(&disk).files().append_state("time", &[0]).unwrap();
-    disk.set_fault(Some(Fault { kind: FaultKind::NoFreeBlocks, after_operations: 0 }));
-    let store = open_store(&disk);
-    (1..=9).for_each(|value| store.files().append_state("time", &[value]).unwrap());
-    disk.crash();
-    // A power loss during the last write destroys its block.
-    let (path, len) = disk.list_files().into_iter().find(|file| file.0.ends_with("time")).unwrap();
-    disk.make_block_unreadable(&path, (len - 1) / 4_096 * 4_096);
-    let value = open_store(&disk).files().read_state("time").unwrap().unwrap();
-    assert!(value[0] >= 8, "the value has gone back to {}", value[0]);
+    for blocks_from_end in 0..5 {
+        let disk = MemoryFileSystem::new(1);
+        open_store(&disk).files().append_state("time", &[0]).unwrap();
+        disk.set_fault(Some(Fault { kind: FaultKind::NoFreeBlocks, after_operations: 0 }));
+        let store = open_store(&disk);
+        (1..=9).for_each(|value| store.files().append_state("time", &[value]).unwrap());
+        disk.crash();
+        // A power loss during the last write destroys its block.
+        let (path, len) =
+            disk.list_files().into_iter().find(|file| file.0.ends_with("time")).unwrap();
+        disk.make_block_unreadable(&path, ((len - 1) / 4_096 - blocks_from_end) * 4_096);
+        let value = open_store(&disk).files().read_state("time").unwrap().unwrap();
+        assert!(value[0] >= 8, "the value has gone back to {}", value[0]);
+    }
 }
