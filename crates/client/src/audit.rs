@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
+use coreguard_network::TrafficClass;
 use coreguard_protocol::{
     Package, SegmentTreeRoot, VerifiedBundle, VerifiedGuarantee, WorkPackageHash,
     messages::GuaranteeKey,
@@ -199,8 +200,10 @@ impl Client {
         &self,
         keys: &[GuaranteeKey],
     ) -> Result<Vec<Vec<VerifiedGuarantee>>, Error> {
+        // Guarantors accept a parent that only its signers hold.
+        let find = || self.recovery.find_uncertified_guarantees(keys, TrafficClass::Reads);
         for _ in 0..LOOKUP_ATTEMPT_COUNT {
-            match self.look_up_keys(keys).await {
+            match self.look_up_with(find).await {
                 Err(error) if !error.is_busy() => tracing::debug!(%error, "a lookup failed"),
                 result => return result,
             }

@@ -76,11 +76,22 @@ impl Client {
         &self,
         keys: &[GuaranteeKey],
     ) -> Result<Vec<Vec<VerifiedGuarantee>>, Error> {
+        self.look_up_with(|| self.recovery.find_guarantees(keys, TrafficClass::Reads)).await
+    }
+
+    /// As [`Self::look_up_keys`], with the lookup `find`.
+    pub(crate) async fn look_up_with<F>(
+        &self,
+        find: impl Fn() -> F,
+    ) -> Result<Vec<Vec<VerifiedGuarantee>>, Error>
+    where
+        F: Future<Output = Result<Vec<Vec<VerifiedGuarantee>>, coreguard_recovery::Error>>,
+    {
         let mut has_checked_clock = false;
         loop {
             let epoch = self.fetch_latest_epoch().await?;
             let is_current = epoch.index() == self.get_current_epoch_index();
-            let found = self.recovery.find_guarantees(keys, TrafficClass::Reads).await;
+            let found = find().await;
             // Some validators keep a guarantee after the others have deleted their shards.
             if matches!(found, Err(Unavailable { .. }))
                 && !std::mem::replace(&mut has_checked_clock, true)
