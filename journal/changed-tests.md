@@ -203,7 +203,7 @@ A tester who wrote none of these changes read them, and ran none. The tester is 
 | `each_guarantor_fetches_a_third_of_the_imports` (b5b9530b) | It runs 7 seeds with the mean job latency. All must pass on the path `Any`, and 4 on the path `Shards`. | See the same entry. | Stricter in seeds on `Any`, but without unequal job latencies. Weaker on `Shards`, partly without need: 3 seeds have no bound on the arrival time or the fetched count. It still depends on its seeds: if 4 of 42 fail on `Any`, a change of the random numbers fails it about half the time. The other callers of `check_arrival` are as strict. |
 | `start_does_not_read_the_history_again` (c4da41ec) | A start with 500 packages must cost fewer than 200 more reads than one with 100. Before, a start with 200 had to cost fewer than 100 reads. | A start also reads the ledger's open slots. | As strict for growth, at half a read per package. Weaker for the constant cost, partly without need: it has no bound now, so a rescan of a fixed number of slots can pass. |
 
-`two_slow_members` fails 6 of 17 other seeds, and the cause is not known. The slow group's fourth or fifth package ends as `Overloaded` at the 30 s timeout, mostly in the case `[85, 85, 85]`.
+`two_slow_members` failed 6 of 17 other seeds, because of [ties between the members](saturation.md#deferral). The slow group's fourth or fifth package ends as `Overloaded` at the 30 s timeout, mostly in the case `[85, 85, 85]`.
 
 ## Budgets, chains and the ledger's fixes
 

@@ -85,4 +85,4 @@ Two rejected ways to start: a one-time endorsement by 683 Ed25519 signatures nee
 The ledger's traffic changes every run's random numbers, so two tests of one seed began to fail. Both also fail on other seeds with `block_ms = 60000`, which leaves the ledger idle.
 
 - `bundle_shards_travel_during_refine_and_no_shard_travels_twice` failed 2 of 40 seeds, because a guarantor was 40 ms late by the random latency of its jobs. It now runs 4 seeds with the mean latency, with which 40 of 40 pass.
-- `each_guarantor_fetches_a_third_of_the_imports` failed 4 of 16 seeds. It now runs 7 seeds with the mean latency. All must pass on the path `Any`, and 4 on the path `Shards`, whose time depends on the assurers that it draws. **Open:** on the path `Any`, a co-guarantor fetches a second third in 4 of 42 seeds, and in 3 of 56 with the ledger idle. The bundle is no later. The cause is not known.
+- `each_guarantor_fetches_a_third_of_the_imports` failed 4 of 16 seeds. It now runs 7 seeds with the mean latency. All must pass on the path `Any`, and 4 on the path `Shards`, whose time depends on the assurers that it draws. The cause on the path `Any` was [a short deadline](striped-imports.md#a-healthy-stripe-was-taken-over).

@@ -38,6 +38,13 @@ fall on a sound one. An announced end covers both cases, since the starved membe
 - A wrong or false announcement costs one package at most the member's own job time and half a slot. The member then defers nothing of that builder for five slots.
 - It starts at half a slot per package, so the target, at a quarter, never defers.
 
+**Ties.** `two_slow_members_divide_the_packages` failed on a third of its seeds, which was blamed on the test. A trace of each member's starts showed two ties in the product. Both are stable, because members that compute the same package also start the next one together.
+
+| Tie | Fix | Seeds that lose a package, in the simulation |
+|---|---|---|
+| An outrun member's lower bound equals the signer's time, so it does not expect to be last. | The lower bound gets a sixteenth more. | Members at 0.5, 1.7 and 1.9 slots: 2 of 20 before, and 0 of 20 after. The longest latency fell from 24 s to 18 s. |
+| Equal members each see the others end later, by the announcement's delay. | Within a 32nd of a slot, the highest index counts as the last. | Three at 1.35 slots: 9 of 20 before, also with the first fix, and 0 of 12 after. |
+
 **Cost.** The two signers are chosen by forecast and not by the race. With equal members at 0.95 slots on CPUs of their own, 61 of 180 packages were late instead of 45. Two uplinks carry the shards, which by
 arithmetic adds about 160 ms at 1,023 validators. At 87 validators the stage did not lengthen.
 

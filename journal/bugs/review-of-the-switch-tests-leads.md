@@ -4,6 +4,20 @@
 
 Most replacements are as strict as the tests that they replace, or stricter. Must-shows 1 and 2 of issue 39 do not hold yet: two removed known issues are neither fixed nor stated as limits, one new wrong answer is in no list, and several tests no longer reach their fault.
 
+## What was done since
+
+The rest of this page is the review as it was written. [The checks of the switch](../switch-checks.md) has the runs.
+
+| Row | Result |
+|---|---|
+| 1 | A real regression: lookups and refills failed after a repair. [Revalidation is back](repaired-split-stops-listing.md), with seven tests in `dropped_records.rs`. The old case with two liars is not ported, and `test_fork_is_never_repaired` still certifies nothing before its fork. |
+| 2 | [Fixed](../retention.md#a-rollback-that-keeps-ledger). |
+| 3 | `certified_package_whose_lookups_fail_until_it_expires_is_an_error` corrupts CE 205. The system test pauses its followers, so the ledger runs and the package expires. |
+| 6, 9, 11, 13, 15, 17 | Changed as proposed. No product bug appeared. |
+| 14 | `predecessor_that_invents_undecided_entries_does_not_disable_its_successor` |
+| 10, 16 | Not done |
+| The removed known issues | `docs/guarantees.md` now states the split from before the first block, reports of dropped records, the roots that are not regained, the depth of a dispute's check, the two slots after retention, and a successor's listings. |
+
 ## Weaker tests, weakest first
 
 "Listed" says whether a journal names the change.
