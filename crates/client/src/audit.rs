@@ -201,7 +201,7 @@ impl Client {
         keys: &[GuaranteeKey],
     ) -> Result<Vec<Vec<VerifiedGuarantee>>, Error> {
         // Guarantors accept a parent that only its signers hold.
-        let find = || self.recovery.find_uncertified_guarantees(keys, TrafficClass::Reads);
+        let find = || self.recovery.find_uncertified_guarantees(keys, TrafficClass::Reads).boxed();
         for _ in 0..LOOKUP_ATTEMPT_COUNT {
             match self.look_up_with(find).await {
                 Err(error) if !error.is_busy() => tracing::debug!(%error, "a lookup failed"),

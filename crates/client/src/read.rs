@@ -19,6 +19,7 @@ use coreguard_recovery::{
 };
 use coreguard_refine::{BuiltinRefiner, Program, Refiner};
 use coreguard_runtime::{Pool, run_blocking};
+use futures::{FutureExt, future::BoxFuture};
 
 use crate::{
     Client, Error,
@@ -76,17 +77,14 @@ impl Client {
         &self,
         keys: &[GuaranteeKey],
     ) -> Result<Vec<Vec<VerifiedGuarantee>>, Error> {
-        self.look_up_with(|| self.recovery.find_guarantees(keys, TrafficClass::Reads)).await
+        self.look_up_with(|| self.recovery.find_guarantees(keys, TrafficClass::Reads).boxed()).await
     }
 
     /// As [`Self::look_up_keys`], with the lookup `find`.
-    pub(crate) async fn look_up_with<F>(
+    pub(crate) async fn look_up_with<'a>(
         &self,
-        find: impl Fn() -> F,
-    ) -> Result<Vec<Vec<VerifiedGuarantee>>, Error>
-    where
-        F: Future<Output = Result<Vec<Vec<VerifiedGuarantee>>, coreguard_recovery::Error>>,
-    {
+        find: impl Fn() -> BoxFuture<'a, Result<Vec<Vec<VerifiedGuarantee>>, coreguard_recovery::Error>>,
+    ) -> Result<Vec<Vec<VerifiedGuarantee>>, Error> {
         let mut has_checked_clock = false;
         loop {
             let epoch = self.fetch_latest_epoch().await?;
