@@ -171,7 +171,8 @@ impl Ledger {
         // A successor with shards of that term has taken them over, in an earlier release.
         let is_awaited = |predecessor: &Tenure| {
             let settled_end = chain.parameters().get_settled_anchor_end(predecessor.end_slot);
-            predecessor.end_slot <= slot
+            // Without a block, retention ends where an earlier release has counted it.
+            (chain.get_retained_start() + 1..=slot).contains(&predecessor.end_slot)
                 && !self.is_dispensable(predecessor)
                 && catalog.get_first_stored_anchor().is_none_or(|anchor| anchor >= settled_end)
         };

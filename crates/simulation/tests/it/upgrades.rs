@@ -191,6 +191,25 @@ fn package_that_was_deleted_during_a_rollback_is_not_called_expired() {
 }
 
 #[test]
+fn upgrade_waits_for_no_predecessor_whose_term_has_expired() {
+    run_with(ClusterConfig { epoch_count: 2, ..build_config() }, async |cluster| {
+        let successors = [0, 1].map(|index| cluster.replace_validator(index, 1));
+        cluster.append_record(1_000, |_| {});
+        cluster.publish_schedule().await;
+        cluster.restart(successors).await;
+        cluster.wait_for_slot(cluster.parameters().get_epoch_start(4) + RETENTION_SLOTS + 20).await;
+        certify_small(cluster, 0).await;
+        // This also removes the successors' files of released predecessors.
+        stop_as_earlier_release(cluster, EarlierState::RunningTime).await;
+        cluster.restart((2..6).chain(successors)).await;
+        cluster.wait_slots(10).await;
+        let head = cluster.get_host(2).get_status().unwrap().ledger.head;
+        assert!(head.is_some(), "the ledger has not started");
+        certify_small(cluster, 0).await;
+    });
+}
+
+#[test]
 fn parents_that_expired_before_the_first_block_are_verified() {
     run_with(build_config(), async |cluster| {
         let parents = [certify_small(cluster, 0).await, certify_small(cluster, 0).await];
