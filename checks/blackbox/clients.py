@@ -55,6 +55,15 @@ class Clients:
             if min_remaining <= item.call.result["retention_end_slot"] - now <= max_remaining
         ]
 
+    def find_expired(self) -> list[Submission]:
+        """Returns the certified packages whose retention the ledger ended at least a slot ago.
+        A halt delays that end."""
+        if not (expired := self.find_certified(-1e9, -1)):
+            return []
+        status = self.run_command("status", "--samples", "0").result or {}
+        end_slot = (status.get("first_retained_slot") or 0) - 1
+        return [item for item in expired if item.call.result["anchor_slot"] < end_slot]
+
     def submit_random_package(self, rng: random.Random) -> None:
         boundary_count = rng.choice([1, 2, 63, 64, 65]) * SEGMENT_LEN + rng.choice([-1, 0, 1])
         random_count = min(int(rng.lognormvariate(9.5, 1.5)) + 16, 3_000_000)
@@ -82,7 +91,7 @@ class Clients:
         elif defect == "bad_index" and sources:
             source = rng.choice(sources)
             options += format_import(source, source.call.result["export_count"], rng.random() < 0.5)
-        elif defect == "expired" and (expired := self.find_certified(-1e9, -1)):
+        elif defect == "expired" and (expired := self.find_expired()):
             options += format_import(expired[-1], 0, is_by_hash=True)
         elif defect != "unauthorized":
             defect = None

@@ -123,7 +123,7 @@ PROFILES = {
         ),
         # One epoch spans the run, so that the mocks stay one group.
         Profile(
-            "liars-expiry", 9, epoch_slots=720, is_scripted=True, has_load=False, is_live=False
+            "liars-expiry", 12, epoch_slots=720, is_scripted=True, has_load=False, is_live=False
         ),
         # A quorum of the validators are mocks.
         Profile("liars-control", 9, is_scripted=True, is_control=True, has_load=False),

@@ -103,7 +103,7 @@ def run_scripted_profile(cluster: Cluster, seed: int) -> tuple[Verdict, str]:
     finally:
         cluster.close()
         remove_faketime_files(cluster)
-        (cluster.directory / "trace.json").write_text(json.dumps(asdict(trace)))
+        (cluster.directory / "trace.json").write_text(json.dumps(asdict(trace), default=sorted))
     works = trace.works
     summary = (
         f"  {cluster.get_time():.0f} slots; {sum(bool(work.receipt) for work in works)} of "

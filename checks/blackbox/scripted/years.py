@@ -57,6 +57,10 @@ def skip_years(load: Load) -> None:
     cluster.authority_key_file = AUTHORITY_KEY_FILE
     cluster.final_nodes = successors + cluster.nodes[-KEPT_COUNT:]
     cluster.write_desired_state(cluster.final_nodes)
+    # On an empty disk, a successor would wait for the head of a predecessor that has never run.
+    for node, key in schedule.predecessor_keys.items():
+        with (node.directory / "config.toml").open("a") as config_file:
+            config_file.write(f'lost_predecessor = "{key}"\n')
     # No block has these records, so the ledger starts after them, as it does after an upgrade.
     for node in cluster.final_nodes:
         shutil.rmtree(node.data_directory / "ledger", ignore_errors=True)
