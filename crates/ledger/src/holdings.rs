@@ -82,6 +82,8 @@ pub struct Holdings {
     deleted_end: Slot,
     /// The head's height when a quorum had no later one, or `None` before that.
     start_height: Option<Height>,
+    /// A slot that had begun before that poll ended.
+    start_slot: Slot,
     /// The height on which the last statement was made, and each core's first unsealed slot in it.
     seals: Option<(Height, Vec<Slot>)>,
 }
@@ -114,6 +116,7 @@ impl Default for Holdings {
             registered_end: 0,
             deleted_end: 0,
             start_height: None,
+            start_slot: 0,
             seals: None,
         }
     }
@@ -235,6 +238,11 @@ impl Holdings {
         self.start_height.get_or_insert(state.header().height);
     }
 
+    /// Notes a slot that has begun before [`Self::confirm_head`].
+    pub fn set_start_slot(&mut self, slot: Slot) {
+        self.start_slot = slot;
+    }
+
     /// Returns whether [`Self::confirm_head`] was called.
     pub fn is_head_confirmed(&self) -> bool {
         self.start_height.is_some()
@@ -257,6 +265,11 @@ impl Holdings {
         }
         self.add_entry(entry, now);
         let Some(start_height) = self.start_height else { return Permission::Unknown };
+        // A quorum had no block after this key's term had begun, as during an upgrade. Its predecessor
+        // can then have voted only in the first blocks, which counts as a fault of this index.
+        if height == 0 && self.term_start <= self.start_slot {
+            return Permission::Granted;
+        }
         // Until this key's term starts, its predecessor makes statements on heads that may be later.
         let is_term_final = is_record_final(state, self.term_start);
         let settled_end = parameters.get_settled_anchor_end(state.get_slot().max(self.term_start));

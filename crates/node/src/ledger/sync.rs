@@ -131,6 +131,7 @@ impl Ledger {
             if has_quorum && self.check_predecessor_head(slot).await {
                 let deadline = *deadline.get_or_insert(Instant::now() + MINORITY_WAIT);
                 let mut holdings = self.get_view().holdings.lock();
+                holdings.set_start_slot(slot);
                 if (reached_count == claims.len() || Instant::now() >= deadline)
                     && self.read_state(|state| holdings.confirm_head(state)).is_some()
                 {

@@ -210,6 +210,25 @@ fn upgrade_waits_for_no_predecessor_whose_term_has_expired() {
 }
 
 #[test]
+fn upgraded_successors_assure_before_the_first_block() {
+    run_with(ClusterConfig { epoch_count: 2, ..build_config() }, async |cluster| {
+        let old_package = certify_small(cluster, 0).await;
+        let successors = [0, 1].map(|index| cluster.replace_validator(index, 1));
+        cluster.append_record(1_000, |_| {});
+        cluster.publish_schedule().await;
+        cluster.restart(successors).await;
+        cluster.wait_for_slot(cluster.parameters().get_epoch_start(4) + 20).await;
+        stop_as_earlier_release(cluster, EarlierState::RunningTime).await;
+        halt_ledger(cluster);
+        cluster.restart((2..6).chain(successors)).await;
+        cluster.wait_slots(10).await;
+        certify_small(cluster, 0).await;
+        certify(cluster, &old_package).await;
+        assert_eq!(cluster.get_host(2).get_status().unwrap().ledger.head, None);
+    });
+}
+
+#[test]
 fn parents_that_expired_before_the_first_block_are_verified() {
     run_with(build_config(), async |cluster| {
         let parents = [certify_small(cluster, 0).await, certify_small(cluster, 0).await];
