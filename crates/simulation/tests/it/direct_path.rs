@@ -6,14 +6,13 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use coreguard_client::{Client, EventKind, SubmitEvent, SubmitOptions};
-use coreguard_network::{MessageContext, TrafficClass, simulation::Link};
+use coreguard_network::{MessageContext, simulation::Link};
 use coreguard_protocol::{
     Assurance, Reason, SegmentTreeRoot, Signature, codec,
     messages::{DirectHeader, GroupUpdate, Status, kind},
 };
-use coreguard_simulation::{
-    Cluster, ClusterConfig, HostIndex, TestPackage, get_builder_key, get_peer,
-};
+use coreguard_simulation::{Cluster, ClusterConfig, HostIndex, TestPackage, get_builder_key};
+use futures::future::select_all;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
@@ -166,26 +165,33 @@ fn false_assurances_are_dropped_and_the_guarantors_complete_the_receipt() {
 }
 
 #[test]
-fn false_quorum_from_a_co_guarantor_costs_no_timeout() {
-    run_distant(async |cluster, client| {
-        let (package, [liar, honest @ ..]) = (prepare_small(cluster, 0), cluster.get_guarantors(0));
-        let endpoint = cluster.impersonate(liar);
+fn false_quorum_from_a_co_guarantor_is_verified_at_once() {
+    run(async |cluster| {
+        let (client, liar) = (cluster.create_client(), cluster.get_guarantors(0)[0]);
+        client.warm_up(0).await.unwrap();
         let forge = |validator| Assurance { validator, signature: Signature([1; 64].into()) };
-        let update = GroupUpdate::Assured(cluster.list_hosts().map(forge).collect());
-        let mut streams = Vec::new();
-        for host in honest {
-            let stream =
-                endpoint.open(&get_peer(host), kind::UPDATE_GROUP, TrafficClass::Critical).await;
-            streams.push(stream.unwrap());
-        }
-        for stream in &mut streams {
-            stream
-                .send_all([codec::encode(&package.hash()), codec::encode(&update)])
-                .await
-                .unwrap();
-        }
-        // As with a dead member.
-        check_trips(measure_latency(&client, &package).await, 8);
+        let update =
+            codec::encode(&GroupUpdate::Assured(cluster.list_hosts().map(forge).collect()));
+        // It signs, pushes no shard, and claims that every validator has assured.
+        cluster.get_host(liar).behavior.lock().rewrite = Some(Box::new(move |context, message| {
+            match (context.kind, context.is_initiator, context.message_index) {
+                (kind::PUSH_SHARD | kind::PUSH_SHARD_EARLY, true, _) => None,
+                (kind::UPDATE_GROUP, true, 2..) => Some(update.clone()),
+                _ => Some(message),
+            }
+        }));
+        let (package, start) = (prepare_small(cluster, 0), Instant::now());
+        let header =
+            DirectHeader { core: 0, parents: Vec::new(), aggregator: None, is_split: false };
+        let messages: [&[u8]; 3] =
+            [&codec::encode(&header), &package.signed.encoded, &package.signed.extrinsics.concat()];
+        let submit =
+            |host| Box::pin(exchange(client.endpoint(), host, kind::SUBMIT_DIRECT, &messages));
+        let replies = select_all(cluster.get_guarantors(0).map(submit)).await.0.unwrap();
+        assert!(matches!(codec::decode(replies.last().unwrap()), Ok(Status::Available(_))));
+        // Without a false assurance, a guarantor leaves the verification to the builder for this time.
+        let latency = start.elapsed();
+        assert!(latency < Duration::from_millis(300), "{latency:?}");
     });
 }
 
