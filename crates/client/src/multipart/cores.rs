@@ -72,18 +72,23 @@ impl CorePool {
     }
 
     /// Waits until an idle core admits a part, and runs `submit` with it and its fallback cores.
-    /// At most [`Self::core_count`] calls may run at once.
-    pub async fn run_on_core<F: Future>(
+    /// That also returns whether the rate was exceeded. At most [`Self::core_count`] calls may run at once.
+    pub async fn run_on_core<T, F: Future<Output = (T, bool)>>(
         &self,
         submit: impl FnOnce(CoreIndex, Vec<CoreIndex>) -> F,
-    ) -> F::Output {
+    ) -> T {
         let mut paced = self.idle_cores.lock().pop_front().expect("each call has a core");
         sleep_until(paced.limiter.reserve(Instant::now(), paced.interval)).await;
         let index = self.cores.partition_point(|&core| core < paced.core);
         let (lower, higher) = self.cores.split_at(index);
         let fallback_cores = higher[1..].iter().chain(lower).take(MAX_FALLBACK_CORE_COUNT);
         let fallback_cores = fallback_cores.copied().collect();
-        let output = submit(paced.core, fallback_cores).await;
+        let (output, is_rate_limited) = submit(paced.core, fallback_cores).await;
+        // The guarantors also count an earlier upload and other builders. At the full rate, that
+        // backlog would never shrink, and every later part would be refused too.
+        if is_rate_limited {
+            paced.limiter.reserve(Instant::now(), paced.interval);
+        }
         self.idle_cores.lock().push_back(paced);
         output
     }

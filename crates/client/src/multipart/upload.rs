@@ -5,12 +5,15 @@ use std::{
     io,
     os::unix::fs::FileExt,
     path::Path,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
 };
 
 use bytes::Bytes;
 use coreguard_protocol::{
-    CoreIndex, SegmentTreeRoot, SigningKey, VerifiedReceipt, messages::Stage,
+    CoreIndex, Reason, SegmentTreeRoot, SigningKey, VerifiedReceipt, messages::Stage,
 };
 use coreguard_runtime::{Pool, run_blocking};
 use futures::{FutureExt, StreamExt, stream};
@@ -153,26 +156,34 @@ impl Upload<'_> {
         is_usable.then_some((extent, receipt))
     }
 
+    /// Also returns whether a guarantor has refused the part as `RateLimited`.
     async fn submit_part(
         &self,
         work: &Work,
         core: CoreIndex,
         fallback_cores: Vec<CoreIndex>,
-    ) -> Result<VerifiedReceipt, SubmitError> {
+    ) -> (Result<VerifiedReceipt, SubmitError>, bool) {
         let permit = Mutex::new(self.upload_permits.clone().acquire_owned().await.ok());
-        let handler = self.options.on_event.clone();
+        let is_rate_limited = Arc::new(AtomicBool::new(false));
+        let (handler, flag) = (self.options.on_event.clone(), is_rate_limited.clone());
         let on_event = move |event: SubmitEvent<'_>| {
             if matches!(&event.kind, EventKind::Progress(each) if each.stage > Stage::Receiving)
                 || matches!(event.kind, EventKind::Guaranteed(_))
             {
                 permit.lock().take();
             }
+            if let EventKind::Failed(error) = &event.kind
+                && error.get_refusal().is_some_and(|refusal| refusal.reason == Reason::RateLimited)
+            {
+                flag.store(true, Relaxed);
+            }
             if let Some(handler) = &handler {
                 handler(event);
             }
         };
         let options = SubmitOptions { on_event: Some(Arc::new(on_event)), ..self.options.clone() };
-        self.client.submit_work(work, self.key, core, &fallback_cores, options).await
+        let result = self.client.submit_work(work, self.key, core, &fallback_cores, options).await;
+        (result, is_rate_limited.load(Relaxed))
     }
 }
 

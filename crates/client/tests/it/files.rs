@@ -1,12 +1,15 @@
 //! Files of several parts. A small `bytes_per_slot` keeps the parts short.
 #![allow(clippy::unwrap_used)]
 
-use std::{collections::BTreeSet, fs, ops::Range, path::PathBuf, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeSet, fs, num::NonZeroU32, ops::Range, path::PathBuf, sync::Arc,
+    time::Duration,
+};
 
 use bytes::Bytes;
 use coreguard_client::{
-    Error, EventKind, FileError, FileJournal, FileOptions, FileReceipt, JournalError, Source,
-    authority::ProgramId,
+    AttemptError, Error, EventKind, FileError, FileJournal, FileOptions, FileReceipt, JournalError,
+    Source, authority::ProgramId,
 };
 use coreguard_protocol::{
     Parameters, Quota, Reason, Receipt, SEGMENT_LEN, WorkPackageHash, codec::Encode, development,
@@ -16,7 +19,8 @@ use jam_std_common::hash_raw;
 use tokio::{sync::Notify, time::Instant};
 
 use crate::cluster::{
-    Cluster, Genesis, generate_file, get_builder_key, get_group, get_parameters, record_events,
+    Cluster, EventLog, Genesis, generate_file, get_builder_key, get_group, get_parameters,
+    record_events,
 };
 
 const QUOTA_LEN: u32 = 100_000;
@@ -35,8 +39,9 @@ struct Fixture {
 impl Fixture {
     async fn start(parameters: Parameters, file_len: usize) -> Self {
         let mut genesis = Genesis::new_simulated(parameters, ProgramId::get_builtins());
-        let quota = Quota { bytes_per_slot: QUOTA_LEN.try_into().ok(), ..Quota::default() };
-        genesis.state.rollups[0].quota = Some(quota);
+        // The client knows a limit on packages exactly, so its rate has no margin.
+        let [packages_per_slot, bytes_per_slot] = [1, QUOTA_LEN].map(NonZeroU32::new);
+        genesis.state.rollups[0].quota = Some(Quota { packages_per_slot, bytes_per_slot });
         let parameters = genesis.network.parameters().clone();
         let roster = genesis.state.to_roster(&parameters).unwrap();
         genesis.network = development::build_network(parameters, roster, 9).unwrap();
@@ -97,6 +102,23 @@ impl Fixture {
     }
 }
 
+fn count_rate_refusals(events: &EventLog) -> usize {
+    let is_rate_refusal = |kind: &EventKind| matches!(kind, EventKind::Failed(AttemptError::Refused(refusal)) if refusal.reason == Reason::RateLimited);
+    events.lock().iter().filter(|(_, kind)| is_rate_refusal(kind)).count()
+}
+
+#[tokio::test(start_paused = true)]
+async fn refusals_end_once_the_backlog_of_an_earlier_upload_has_passed() {
+    let fixture = Fixture::start(get_parameters(6), 8 * PART_LEN).await;
+    fixture.list_package_hashes().await;
+    fixture.write_file("file", &generate_file(60 * PART_LEN));
+    let (submit_options, events) = record_events();
+    let mut counts = Vec::new();
+    let options = FileOptions { submit_options, ..Default::default() };
+    fixture.submit_file(options, |_| counts.push(count_rate_refusals(&events))).await.unwrap();
+    assert!(counts[19] > 0 && counts[59] == counts[19], "{counts:?}");
+}
+
 #[tokio::test(start_paused = true)]
 async fn parts_use_every_core_within_the_quota_and_any_range_is_exact() {
     let file_len = 30 * PART_LEN + 7;
@@ -107,8 +129,7 @@ async fn parts_use_every_core_within_the_quota_and_any_range_is_exact() {
     let receipt = fixture.submit_file(options, |len| lens.push(len)).await.unwrap();
     // The quota admits 31 parts on three cores in 11 slots.
     assert!(start_time.elapsed() < 12 * fixture.cluster.client.parameters().slot_duration());
-    assert!(!events.lock().iter().any(|(_, kind)| matches!(kind, EventKind::Failed(error)
-        if error.get_refusal().is_some_and(|refusal| refusal.reason == Reason::RateLimited))));
+    assert_eq!(count_rate_refusals(&events), 0);
     assert!(lens.is_sorted() && lens.len() == 31 && lens[30] == file_len);
     assert_eq!(BTreeSet::from_iter(receipt.parts().iter().map(|part| part.core)).len(), 3);
     assert_eq!(receipt.builder(), Some(get_builder_key().public()));
