@@ -11,6 +11,7 @@
 
 use std::time::Duration;
 
+use coreguard_network::get_transfer_time;
 use coreguard_protocol::{Parameters, ValIndex};
 use coreguard_runtime::Backoff;
 use tokio::time::Instant;
@@ -32,6 +33,13 @@ const BACKUP_RETRY_FACTOR: u32 = 4;
 const OVERDUE_DELAY_FACTOR: u32 = 40;
 /// If a third leaves the uplink within this time, more shards than the quorum needs delay no other.
 pub const MAX_SMALL_THIRD_TIME: Duration = Duration::from_millis(50);
+/// On a faster link, CPU time limits a scatter: an executor that also receives shards sends about this much.
+const MAX_SCATTER_MBIT: u32 = 1_000;
+
+/// Returns the time in which a guarantor sends a third of `third_len` bytes.
+pub fn estimate_third_time(third_len: usize, link_mbit: u32) -> Duration {
+    get_transfer_time(third_len, link_mbit.min(MAX_SCATTER_MBIT))
+}
 
 /// Returns how many assurances a guarantor must have or expect: the quorum and its surplus.
 pub fn get_required_count(parameters: &Parameters) -> usize {
@@ -575,5 +583,15 @@ mod tests {
         let (time_to_quorum, _, assured_count) = simulate(&GROUP[..2], false, is_dead);
         assert_eq!(assured_count, 683);
         assert!(time_to_quorum <= 8 * LATENCY, "{time_to_quorum:?}");
+    }
+
+    #[test]
+    fn maximum_shards_are_not_small_on_any_link() {
+        let is_small = |shard_len: usize, link_mbit| {
+            estimate_third_time(341 * shard_len, link_mbit) <= MAX_SMALL_THIRD_TIME
+        };
+        for link_mbit in [500, 10_000, 100_000] {
+            assert!(is_small(6_000, link_mbit) && !is_small(37_000, link_mbit), "{link_mbit}");
+        }
     }
 }

@@ -3,7 +3,7 @@
 use std::{pin::pin, sync::Arc, time::Duration};
 
 use coreguard_coding::EncodedPackage;
-use coreguard_network::{TrafficClass, get_transfer_time};
+use coreguard_network::TrafficClass;
 use coreguard_protocol::{ChainView, Group, Reason, ValIndex, VerifiedGuarantee};
 use tokio::time::{Instant, sleep_until};
 
@@ -11,7 +11,7 @@ use super::{
     Distributor, GroupView, Presence, ScatterTask,
     collector::AssuranceSet,
     deliveries::Deliveries,
-    plan::{MAX_SMALL_THIRD_TIME, ScatterPlan, ScatterView},
+    plan::{MAX_SMALL_THIRD_TIME, ScatterPlan, ScatterView, estimate_third_time},
     push::Pusher,
     reachability::Reachability,
     rows::{Rows, is_relayed},
@@ -120,7 +120,7 @@ impl Distributor {
         task.early_pushes.claim_targets(&mut targets);
         let third_len = guarantee.get_commitment(parameters).get_shard_len()
             * usize::from(parameters.validator_count / 3);
-        let transfer_time = get_transfer_time(third_len, self.link_mbit);
+        let transfer_time = estimate_third_time(third_len, self.link_mbit);
         let is_small = !is_relayed && transfer_time <= MAX_SMALL_THIRD_TIME;
         if is_small && self.should_push_all(&guarantee, own_index, cosigner_wait) {
             targets.iter_mut().for_each(|target| target.duty = Duty::Own);
