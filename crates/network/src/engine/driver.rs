@@ -20,12 +20,7 @@ use quinn_proto::Transmit;
 use tokio::time::{Sleep, sleep_until};
 use tokio_util::sync::DropGuard;
 
-use super::{
-    ConnectionKey, Engine, EngineHandle,
-    backlog::{Backlog, MAX_BATCH_COUNT},
-    events::Datagram,
-    get_now,
-};
+use super::{ConnectionKey, Engine, EngineHandle, events::Datagram, get_now};
 use crate::batch::is_batch_datagram;
 
 /// The most that one system call carries with segmentation offload, less IP and UDP headers.
@@ -35,15 +30,11 @@ const RECEIVE_BUFFER_COUNT: usize = 16;
 /// Bytes to receive, and bytes to send, before other tasks get the executor.
 const WORK_LIMIT_BYTES: usize = 512 << 10;
 
-/// The result of one read. Each batch has the datagrams that the network adapter has merged.
-type Batches<'a> = ArrayVec<(&'a RecvMeta, &'a mut [u8]), RECEIVE_BUFFER_COUNT>;
-
 struct Driver {
     socket: Arc<dyn AsyncUdpSocket>,
     poller: Pin<Box<dyn UdpPoller>>,
     timer: Pin<Box<Sleep>>,
     receive_buffers: Vec<u8>,
-    backlog: Backlog,
     send_buffer: Vec<u8>,
     /// A batch in `send_buffer` that the socket has not accepted yet.
     unsent: Option<Transmit>,
@@ -72,7 +63,6 @@ pub(crate) fn run_driver(
             socket,
             timer: Box::pin(sleep_until(get_now().into())),
             receive_buffers: vec![0; RECEIVE_BUFFER_LEN * RECEIVE_BUFFER_COUNT],
-            backlog: Backlog::default(),
             send_buffer: Vec::new(),
             unsent: None,
         };
@@ -166,20 +156,26 @@ impl Driver {
         context: &mut Context,
         engine: &mut MutexGuard<Engine>,
     ) -> io::Result<bool> {
+        let mut metas = [RecvMeta::default(); RECEIVE_BUFFER_COUNT];
+        let mut chunks = self.receive_buffers.chunks_mut(RECEIVE_BUFFER_LEN);
+        let mut buffers: [_; RECEIVE_BUFFER_COUNT] =
+            std::array::from_fn(|_| IoSliceMut::new(chunks.next().unwrap_or_default()));
         let mut received_bytes = 0;
         while received_bytes < WORK_LIMIT_BYTES {
-            let mut metas = [RecvMeta::default(); RECEIVE_BUFFER_COUNT];
-            let mut queued = self.backlog.pop_batch();
-            let mut batches = match &mut queued {
-                Some((meta, batch)) => Batches::from_iter([(&*meta, &mut batch[..])]),
-                None => match run_unlocked(context, engine, |context| {
-                    read_batches(&*self.socket, context, &mut self.receive_buffers, &mut metas)
-                })? {
-                    Poll::Ready(batches) => batches,
-                    Poll::Pending => return Ok(true),
-                },
+            let poll = run_unlocked(context, engine, |context| {
+                self.socket.poll_recv(context, &mut buffers, &mut metas)
+            });
+            let count = match poll {
+                Poll::Pending => return Ok(true),
+                // Some platforms report an ICMP error for an earlier datagram this way.
+                Poll::Ready(Err(error)) if error.kind() == io::ErrorKind::ConnectionReset => 0,
+                Poll::Ready(result) => result?,
             };
             let now = get_now();
+            let mut batches: ArrayVec<_, RECEIVE_BUFFER_COUNT> =
+                (metas.iter().zip(&mut buffers).take(count))
+                    .map(|(meta, buffer)| (meta, &mut buffer[..meta.len]))
+                    .collect();
             for batches in batches.chunk_by_mut(|(left, _), (right, _)| left.addr == right.addr) {
                 // Empty datagrams count too, so that a flood of them cannot hold the executor.
                 received_bytes +=
@@ -187,24 +183,7 @@ impl Driver {
             }
             engine.finish_reception(now);
         }
-        run_unlocked(context, engine, |context| self.fill_backlog(context))?;
         Ok(false)
-    }
-
-    fn fill_backlog(&mut self, context: &mut Context) -> io::Result<()> {
-        let (now, mut metas) = (get_now(), [RecvMeta::default(); RECEIVE_BUFFER_COUNT]);
-        // Empty datagrams take no capacity, so the reads need their own limit.
-        for _ in 0..MAX_BATCH_COUNT / RECEIVE_BUFFER_COUNT {
-            if !self.backlog.has_capacity(now) {
-                break;
-            }
-            let poll = read_batches(&*self.socket, context, &mut self.receive_buffers, &mut metas)?;
-            let Poll::Ready(batches) = poll else { break };
-            batches
-                .into_iter()
-                .for_each(|(meta, batch)| self.backlog.push_batch(*meta, batch, now));
-        }
-        Ok(())
     }
 
     /// Sends what connections and the scheduler have ready. Returns when to continue, if data is
@@ -308,25 +287,6 @@ impl Driver {
         }
         Poll::Ready(Ok(()))
     }
-}
-
-/// Reads the next datagrams into `buffers`, which consists of `RECEIVE_BUFFER_COUNT` parts.
-fn read_batches<'a>(
-    socket: &dyn AsyncUdpSocket,
-    context: &mut Context,
-    buffers: &'a mut [u8],
-    metas: &'a mut [RecvMeta],
-) -> Poll<io::Result<Batches<'a>>> {
-    let mut chunks = buffers.chunks_mut(RECEIVE_BUFFER_LEN);
-    let mut slices: [_; RECEIVE_BUFFER_COUNT] =
-        std::array::from_fn(|_| IoSliceMut::new(chunks.next().unwrap_or_default()));
-    let count = match ready!(socket.poll_recv(context, &mut slices, metas)) {
-        // Some platforms report an ICMP error for an earlier datagram this way.
-        Err(error) if error.kind() == io::ErrorKind::ConnectionReset => 0,
-        result => result?,
-    };
-    let batches = metas[..count].iter().zip(buffers.chunks_mut(RECEIVE_BUFFER_LEN));
-    Poll::Ready(Ok(batches.map(|(meta, buffer)| (meta, &mut buffer[..meta.len])).collect()))
 }
 
 fn get_batch_packets(socket: &dyn AsyncUdpSocket, mtu: u16) -> usize {

@@ -4,7 +4,6 @@
 //! moves datagrams and timeouts in and out. Compared with one task per connection, this needs one
 //! send buffer and one timer in total, and lets the scheduler choose every packet that leaves.
 
-mod backlog;
 mod batch_streams;
 mod buffers;
 mod calls;

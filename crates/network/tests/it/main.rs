@@ -1,6 +1,5 @@
 //! Integration tests of the transport. All but `sockets` run on a simulated network in virtual time.
 
-mod backlog;
 mod batch_streams;
 mod buffers;
 mod calls;
