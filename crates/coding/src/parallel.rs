@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::num::NonZero;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::sync::{LazyLock, Mutex, OnceLock};
+use std::sync::{LazyLock, Mutex};
 use std::{iter, thread};
 
 use rayon_core::{ThreadPool, ThreadPoolBuilder};
@@ -23,31 +23,19 @@ static CPU_COUNT: LazyLock<usize> = LazyLock::new(|| {
 static IDLE_HELPER_COUNT: LazyLock<AtomicUsize> = LazyLock::new(|| (*CPU_COUNT - 1).max(1).into());
 
 /// `None` if its threads cannot start.
-static POOL: OnceLock<Option<Helpers>> = OnceLock::new();
+static POOL: LazyLock<Option<ThreadPool>> = LazyLock::new(|| {
+    let thread_count = IDLE_HELPER_COUNT.load(Relaxed);
+    ThreadPoolBuilder::new()
+        .num_threads(thread_count)
+        .thread_name(|_| "parallel".into())
+        .build()
+        .ok()
+});
 
-struct Helpers {
-    threads: ThreadPool,
-    niceness: Option<i32>,
-}
-
-fn get_or_start_helpers(on_thread_start: fn()) -> Option<&'static Helpers> {
-    let start_helpers = || {
-        let threads = ThreadPoolBuilder::new()
-            .num_threads(IDLE_HELPER_COUNT.load(Relaxed))
-            .thread_name(|_| "parallel".into())
-            .start_handler(move |_| on_thread_start())
-            .build()
-            .ok()?;
-        Some(Helpers { niceness: threads.install(get_thread_niceness), threads })
-    };
-    POOL.get_or_init(start_helpers).as_ref()
-}
-
-/// Starts the helper threads now, and calls `on_thread_start` on each, which may lower its priority.
-/// Otherwise the first large computation starts them.
-pub fn start_helper_threads(on_thread_start: fn()) {
+/// Starts the helper threads now. Otherwise the first large computation does.
+pub fn start_helper_threads() {
     if *CPU_COUNT > 1 {
-        get_or_start_helpers(on_thread_start);
+        LazyLock::force(&POOL);
     }
 }
 
@@ -76,29 +64,17 @@ pub fn count_threads(byte_count: usize) -> usize {
 }
 
 /// Background work must neither run at the priority of `POOL`, nor pass its own on to it.
+#[cfg(target_os = "linux")]
 fn has_low_priority() -> bool {
-    let helpers = POOL.get().and_then(Option::as_ref);
-    get_thread_niceness() > helpers.map_or_else(get_main_niceness, |helpers| helpers.niceness)
-}
-
-/// Niceness is per thread on Linux only.
-#[cfg(target_os = "linux")]
-fn get_thread_niceness() -> Option<i32> {
-    rustix::process::getpriority_process(None).ok()
-}
-
-#[cfg(target_os = "linux")]
-fn get_main_niceness() -> Option<i32> {
-    rustix::process::getpriority_process(Some(rustix::process::getpid())).ok()
+    use rustix::process::{getpid, getpriority_process};
+    // Niceness is per thread, and the process ID names the main thread.
+    getpriority_process(None).ok() > getpriority_process(Some(getpid())).ok()
 }
 
 #[cfg(not(target_os = "linux"))]
-fn get_thread_niceness() -> Option<i32> {
-    None
+fn has_low_priority() -> bool {
+    false
 }
-
-#[cfg(not(target_os = "linux"))]
-use get_thread_niceness as get_main_niceness;
 
 /// Calls `run_worker` on up to `thread_count` threads, including the caller's. Each of `tasks` goes
 /// to the first worker that asks for it, so a slow CPU gets fewer.
@@ -108,7 +84,7 @@ pub fn run_workers<Task>(
     run_worker: impl Fn(&mut dyn Iterator<Item = Task>) + Sync,
 ) {
     let thread_count = thread_count.min(tasks.len());
-    let Some(helpers) = (thread_count > 1).then(|| get_or_start_helpers(|| ())).flatten() else {
+    let Some(pool) = (thread_count > 1).then(|| POOL.as_ref()).flatten() else {
         return run_worker(&mut tasks);
     };
     let (tasks, level) = (Mutex::new(tasks), SimdLevel::get_current());
@@ -116,7 +92,7 @@ pub fn run_workers<Task>(
         let mut tasks = iter::from_fn(|| tasks.lock().ok()?.next());
         level.run_with(|| run_with_threads(1, || run_worker(&mut tasks)));
     };
-    helpers.threads.in_place_scope(|scope| {
+    pool.in_place_scope(|scope| {
         for helper in (1..thread_count).map_while(|_| HelperPermit::try_acquire()) {
             scope.spawn(|_| {
                 let _helper = helper;

@@ -113,7 +113,7 @@ impl Node {
             return Err(StartError::DevelopmentKey);
         }
         start_validator_pools().map_err(StartError::Threads)?;
-        coreguard_coding::start_helper_threads(|| coreguard_runtime::lower_thread_priority(0));
+        coreguard_coding::start_helper_threads();
         // Otherwise each rotation's first-time guarantors would build them on a package's path.
         coreguard_coding::Code::initialize_tables();
         let Environment { socket, clock, raw_clock, file_system, refiner, ledger_probe, .. } =

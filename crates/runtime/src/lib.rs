@@ -21,6 +21,6 @@ pub use reading::{read_limited, read_limited_text};
 pub use user_input::{UnexpandedPath, check_expanded, format_unreadable_path, mask_secrets};
 pub use workers::{
     LatencyModel, PausablePool, Pool, enable_inline_execution,
-    enable_inline_execution_with_latency, get_cpu_count, lower_thread_priority,
-    release_free_memory, run_blocking, run_durable_write, start_validator_pools,
+    enable_inline_execution_with_latency, get_cpu_count, release_free_memory, run_blocking,
+    run_durable_write, start_validator_pools,
 };

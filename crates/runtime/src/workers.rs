@@ -42,9 +42,9 @@ const MAX_DURABLE_WRITE_COUNT: usize = 2;
 const BACKGROUND_THREAD_COUNT: usize = 2;
 /// It is added to that of a [`PausablePool`].
 const BACKGROUND_NICENESS: i32 = 10;
-/// A [`PausablePool`] gets a third of the executor's weight, because other validators wait for this
-/// one's transfers and assurances. See `journal/saturation.md` and `journal/maximum-packages.md`.
-const COMPUTATION_NICENESS: i32 = 5;
+/// On a single CPU, a [`PausablePool`] gets a third of the executor's weight, because other
+/// validators wait for this one's transfers and assurances. See `journal/saturation.md`.
+const SINGLE_CPU_NICENESS: i32 = 5;
 
 static POOLS: [OnceLock<ThreadPool>; 4] = [const { OnceLock::new() }; 4];
 static DURABLE_WRITES: Semaphore = Semaphore::const_new(MAX_DURABLE_WRITE_COUNT);
@@ -196,8 +196,8 @@ pub fn enable_inline_execution_with_latency(model: LatencyModel) {
 
 /// Makes this thread `extra_niceness` nicer than a [`PausablePool`]. Niceness is per thread on Linux
 /// only; elsewhere it would slow the whole process.
-pub fn lower_thread_priority(extra_niceness: i32) {
-    let niceness = extra_niceness + COMPUTATION_NICENESS;
+fn lower_thread_priority(extra_niceness: i32) {
+    let niceness = extra_niceness + if get_cpu_count() == 1 { SINGLE_CPU_NICENESS } else { 0 };
     if cfg!(target_os = "linux") {
         // A failure costs latency only.
         let _ = rustix::process::nice(niceness);
