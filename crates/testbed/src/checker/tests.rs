@@ -257,7 +257,8 @@ fn phase_tables_compare_the_slowest_package_with_its_limit() {
         "has the receipt 1000 1000 1000 1000 limit 230 230 230 230",
         "traced or not 300 300 1000 1000",
         "waiting for a CPU NaN 260.0",
-        "due within 1 s of a rotation 0.0 100.0",
+        // Those of slots 0, 3, 4, 7 and 8.
+        "due within 1 s of a rotation 44.4 100.0",
     ] {
         assert!(words.contains(expected), "{expected} is not in {text}");
     }

@@ -179,7 +179,11 @@ fn build_environment(
         faults: faults.clone(),
         recorder: recorder.clone(),
         meter: meter.clone(),
-        forger: sabotage.map(|sabotage| Forger { sabotage, key: derive_key() }),
+        forger: sabotage.map(|sabotage| Forger {
+            sabotage,
+            key: derive_key(),
+            signed_reports: Mutex::default(),
+        }),
         key: derive_key(),
         segment_shard_len: network.parameters().code().segment_shard_len(),
         rng: Mutex::new(SmallRng::from_seed(config.fault_seed)),
