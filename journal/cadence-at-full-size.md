@@ -74,3 +74,7 @@ In each second, a validator computed for 406 ms (executor 162, verifying and sto
 **Why the last were last.** With 200 down, 87% of the slowest 1% had one dead guarantor, and 85% had a signer or builder on a saturated machine. The pair then has no spare: the healthy member waited 500 to 850 ms for the other's half of the scatter. Three rollups had 72 of the 96 late blocks.
 
 The pacers kept 499 Mbit/s, and one machine's tunnel dropped 85 of a million packets. Chains now import by root, because a parent's guarantee precedes its child, so this run does not show the gain of the change to keeping parents.
+
+## Questions for the third 256 machines
+1. Do the aggregator, the takeover from a late cosigner and the shorter listing delay remove both misses?
+2. If so, what has the new path done to `target-internet` and `target-two-cpus`, against 7ca1b54f on the same machines? A sample has no slow paths between machines, which make their tail.
