@@ -225,11 +225,12 @@ fn follower_that_has_started_before_its_first_slot_expires_with_that_slot() {
         let cursor = Cursor::new(cluster.schedule.network(), filter, first_slot);
         let mut follower = resume_from(cluster, &cursor);
         assert_eq!(collect_hashes(cluster, &mut follower, 1).await, []);
+        cluster.wait_for_slot(cluster.parameters().get_expiry_slot(first_slot)).await;
         // The ledger's running time decides the expiry, and can be behind the clock.
         let has_expired = |cluster: &Cluster| {
             cluster.list_hosts().all(|host| get_retained_start(cluster, host) > first_slot)
         };
-        assert!(cluster.wait_until(75, has_expired).await);
+        assert!(cluster.wait_until(3, has_expired).await);
         let deadline = Instant::now() + cluster.parameters().slot_duration() * 10;
         let result = timeout_at(deadline, follower.next_package()).await;
         assert!(matches!(result, Ok(Err(Error::ExpiredCursor { .. }))), "{result:?}");
