@@ -15,7 +15,7 @@
 | 920006, by its symptom | Two quotas on a successor of an earlier epoch | It inherited a second quota of its own term, which no predecessor can have assured. | The second quota covers only the predecessor's term. | `successor_inherits_no_quota_of_its_own_term` |
 | 930308, 930998, 931752, 931770, 940092 | `follow` skips certified reports | All were forgeries with a unique package hash. If too few validators answered whether a hash repeats, the follower compared the report with its bundle, and omitted it. So an outage changed its output. | It asks again until two thirds have answered. | `outage_of_the_repetition_check_omits_no_certified_report` |
 | 942260 | `complete_anchor_end` passes a package with a receipt | The package was pending, and one of its 342 correct holders was a predecessor that was down. Its successor's denial completed two thirds. | An index denies only if each earlier key that is still needed does too. | `denial_of_a_successor_completes_no_slot_while_its_predecessor_is_down` |
-| 952441 | A client panics. | A search for schedule records asked a liar twice. Its second page replaced its first, which then had no sender to ask. | A sender can only extend its page. | `page_keeps_a_sender_that_later_contradicts_it` of `recovery` |
+| 952441, 952796 | A client panics. | A search for schedule records asked a liar twice. Its second page replaced its first, which then had no sender to ask. | A sender can only extend its page. | `page_keeps_a_sender_that_later_contradicts_it` of `recovery` |
 
 In 930304 no receipt could have had that assurance, because a certificate's epoch is never before the guarantee's. The node's review had dismissed the case for that reason. But a confirmation names no epoch, and a client with a slow clock asks the replaced keys. So the product changed, and the check did not.
 
@@ -62,5 +62,7 @@ A key at another index still confirms its old shard of a certified report, since
 | 8c8a7845 | 94 from 946000 | None |
 | daac44ae | 274 from 948000 | 948138 |
 | **c40de102** | **950000 to 951999** | **None** |
+| 0fc44d0a | About 1,220 from 952000 | 952441, 952796 |
+| **d81ab103** | **954000 to 955999** | **None** |
 
 A range that is incomplete was stopped for newer code.

@@ -153,11 +153,10 @@ The code changed between the batches, so they do not replace the 2,000 seeds of 
 
 ## Open
 
-**The gate does not hold.** 2,000 new seeds have not run since these fixes, and the ledger's CPU time was not reduced.
+**The gate did not hold.** That was the state after these fixes. [The later seeds](gate-seeds.md) and [the cost](ledger-cost.md) have what followed.
 
 - Seed 920006 stores two quotas on one host. [The later seeds](gate-seeds.md) show two causes of that.
 - The four changes of checks above have had no second reader, except that of the quota.
 - The tests in `simulation/tests/it/ledger.rs` were not run without their fixes. 22 mutations cover the rules in `crates/ledger`, and the others last ran before the switch.
 - None of these runs had real validators of 0.3.0, and the flood and the suspects never ran on a network.
-- `Catalog::find_entry` accepts any shard index, so a key that returns at another index can state that it holds a shard that is not its own (by reading).
 - A lost predecessor is a known loss, but its successor may still deny.
