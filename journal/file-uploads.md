@@ -26,6 +26,6 @@ Only two parts upload at once, and up to eight wait for receipts. This is reason
 | 250 MB | 1.3 s | 358 MB | 0.44 to 0.51 s | 127 MB | 0.03 s | under 0.01 s; 0.13 s |
 | 1 GB | 22.3 s | 383 MB | 1.80 to 1.86 s | 122 MB | 0.08 s | 0.02 s; 0.46 s |
 
-The uploads are of the first version. The budget limits the largest: ten parts per core, of which three fit the burst and the others take 2.9 s each.
+The uploads are of the first version. With the delay after a refusal, and with no pause between them, they took 0.16, 1.2 and 25.3 s and 137, 380 and 414 MB, and the last had 94 refusals. So that change halves the refusals, and has not been shown to save time. The budget limits the largest: ten parts per core, of which three fit the burst and the others take 2.9 s each.
 
 With loopback limited to 500 Mbit/s by `tbf`, without added delay, one read of 1 GB took 16.4 s, and one from shards 16.5 s. Both are 97% of the link. Nothing was measured with a real round trip or with 1,023 validators.
