@@ -23,6 +23,7 @@ The two upgrade bugs were hidden because their tests skip without the binaries o
 | `sender_without_a_quorum_does_not_probe_…` | It compared two validators whose ledger traffic differs. | Each request of the sender must be a scheduled probe of a silent recipient, or its one clock reading per slot. |
 | The black box's `expiry` | It imported a package that had expired by the clock, just after a halt. | It takes `first_retained_slot` from `status`. That change has not run. |
 | `imports/test_excluded_parent_import.py` | The client of 0.3.0 no longer obtains `Expired`. | It uses the current client. |
+| `upgrade/test_upgrade_from_older_release_never_ready.py`, `test_upgraded_successors_deny_old_packages.py` and `test_status_denies_oldest_release.py` | They failed beside running validators of 6912f48 or e1ce96c, which no longer upgrade in batches. | The first restarts all validators at once, and also reads each one's old shard. The others start from 7ca1b54f and 5c6e8ca. They pass. |
 | `test_file_round_trip` | Three guarantors can each report another pair of signatures. | It compares the reports. That change has not run. |
 
 ## The must-shows of the switch
@@ -32,7 +33,7 @@ The two upgrade bugs were hidden because their tests skip without the binaries o
 | 1 | The README | 11 known issues remain, and ten are allowed. None loses data or gives a wrong answer. |
 | 2 | `pytest -n 10 -m 'not ci and not blackbox and not idle_host'` on all subjects but `addresses`, `admission`, `programs`, `tickets` and `transport`, at ac1a6597 | 199 passed, 5 failed as expected, 14 were skipped, and 9 failed. Two lacked `nft`, one was wrong, and six passed in a second run. Those six are probably due to the load. The controls did not run, nor the reproductions outside the repository. |
 | 3 | `python ledger.py BINARIES --sequencers 2`, at ac1a6597 | Passed: 100 races, won 52 to 48, with 84 kills of validators, 60 of sequencers and 35 of the live follower. The late follower had the same state. |
-| 6 | `pytest 'system/test_blackbox.py::test_upgrade[7ca1b54f]'`, and the same profile from 5c6e8ca | Both passed, with an old builder and reader throughout. The profile did not run from e1ce96c or 6912f48. |
+| 6 | `pytest 'system/test_blackbox.py::test_upgrade[7ca1b54f]'`, and the same profile from 5c6e8ca | Both passed, with an old builder and reader throughout. On the last commit, the first failed twice at load averages above 130, with `Overloaded` and failed lookups, and passed at about 60. Directories of e1ce96c and 6912f48 open whole in `test_upgrade_from_older_release_never_ready.py`. The profile did not run from those two, and should fail. |
 | 7 | `pytest system/authority/test_lost_keys_recovery_refused.py system/repair/test_live_backup_excludes_packages.py`, at ac1a6597 | Passed, with 2 and 4 of 6 keys lost and with 6 of 18. It did not run with 341. |
 
 The profiles `procedures`, `turnover`, `copies` and `replacement` passed once each.
@@ -40,6 +41,8 @@ The profiles `procedures`, `turnover`, `copies` and `replacement` passed once ea
 ## Open
 
 - **`liars-expiry` does not reach its fault.** Three mocks of nine halted the ledger, so it now has 12 validators. In two runs since, nearly all of its interrupted builders were killed before they had sent anything, and its guard failed. No promise was violated. It needs an idle host, and perhaps a mock of CE 252.
+- **`years` fails.** 12 of 72 runs of `verify --online` hung until they were killed, and a wiped validator did not become complete. That was one run at a load average above 100, and it was not traced.
+- **The black box expects the plain layout of a bundle**, which a transposed publish lacks. `procedures` is reported to fail for that reason.
 - **No mock lies on CE 252.** They refuse it, and the client falls back to CE 200.
 - **A lookup under load.** `reads/test_endless_survey_stops_read.py` and the last reads of `disks` each failed once with "too few validators answered the lookup", at a load average above 130. Both leave no spare validator.
 - Nobody else has read the changed tests.
