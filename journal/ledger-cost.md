@@ -48,3 +48,48 @@ Three signatures and three checks per block are the design's minimum, and two th
 - The ledger could run at a low priority, so that 1,023 simultaneous pairing checks on one host do not delay receipts. Its steps hold a mutex that the executor takes, and a single CPU would starve them during refine.
 - Weights of 64 bits would shorten the Ed25519 batches by a seventh. That lowers a security parameter.
 - The walk of the events builds Merkle peaks that it does not need (0.6 ms), and a relayed batch is copied while it is decoded (up to 2 ms).
+
+## Second attempt
+**The gate still does not hold on a CPU without AVX-512.** The tail is fixed, and the difference fell from about 21 to about 16 CPU-seconds per slot.
+
+Each benchmark had a fresh 32-core AMD EPYC machine without AVX-512, and ran the commits alternately with `--slots 14`. The second took 7ca1b54f's figures from rounded values per slot. 7ad9d105 is aa9d4f3b before a rebase.
+
+| Candidate | CPU-s per slot, 7ca1b54f | Candidate | Worst p99, ms: 7ca1b54f | Candidate | Wait for the hypervisor, s |
+|---|---|---|---|---|---|
+| 7ad9d105 | 95.9 | 117.5 | 566 | 1,415 | 30, 19 |
+| | 87.8 | 109.7 | 583 | 992 | 12, 4 |
+| | 94.4 | 109.2 | 661 | 1,222 | 79, 5 |
+| 058cbf86 | 91 | 111.7 | 585 | 831 | 18, 12 |
+| | 86 | 101.7 | 563 | 919 | 2, 2 |
+| | 87 | 178.2 | 606 | No receipt | 5, 7 |
+
+The first five candidate runs passed the scenario, with at most 72 MB. The sixth was the whole scenario, and **it collapsed**: the host was saturated from slot 0, and 1,911 of 10,880 packages got no receipt. The pool `short` took twice its usual time, and CE 226 had twice its streams. Its logs were not kept.
+
+The likely cause is the first block. It makes each voter verify 683 to 1,023 key announcements of 0.4 ms, which is 9 to 13 s of the whole host, and the first two blocks took up to four rounds each in the other runs. Each round verified them again, so under load no round could end. Voters now remember valid announcements. No run at full count has tested that.
+
+### The tail
+One run of ac1a6597 at full count on a busy host had its only slow packages in slot 4.7, with 700 ms in the signing log's sync. Validators wrote 3.5 GB in that slot, and about 1.1 in the others: all 1,023 had reached the checkpoint of the ledger's log at the same block. Each now defers its checkpoint by a random number of appends.
+
+**Wrong guess:** that simultaneous pairing checks caused the tail. They add about 0.3 s to it, by the table.
+
+### Changes
+Milliseconds per validator and slot. *Profiled* means 342 processes with 336 packages per slot on a busy host with AVX-512.
+
+| Change | Gain by itself |
+|---|---|
+| [Ed25519 batches in IFMA lanes](package-cost.md) | About 10, profiled. None without AVX-512, and so none in the table above. |
+| The walk of events builds no Merkle peaks. | 1.3, profiled with 114 cores |
+| A voter maps its statement to G2 once. | 0.3, profiled |
+| A relay verifies a round's guarantees in one batch. | 0.9, computed |
+| A builder pauses its probes between distant packages, and guarantors stream relayed assurances only near the quorum. | The direct path had added 8, profiled. With both changes the executor is where it was before. They were not timed separately. |
+
+### What is left
+In the profile the ledger costs about 12 ms on the pool `short`, of which BLS is 6.5. These would apply to any CPU. All figures are computed.
+
+| Idea | ms | Objection |
+|---|---|---|
+| Decompressing nonces in AVX2 lanes | 2.6 | `curve25519-dalek` takes no coordinates, so the whole sum needs a second backend, which is no faster than the library's. |
+| 12 relay rounds per slot instead of 14 | 2.6 | Up to 70 ms more for each receipt, also in `cadence-relays` |
+| No check of the statements before the prevote | 1.8 | It needs a new rule for locks. |
+| The walk does not read each core's last event from its file after a flush. | 1 | That read detects forks. |
+| A step writes its log in the same job. | 0.5 | It would hold a permit of the signing log during a pairing check. |
