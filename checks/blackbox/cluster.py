@@ -190,6 +190,8 @@ class Cluster:
         self.past_builder_keys.update(builder_keys)
         revoked_keys = sorted(self.past_builder_keys.difference(builder_keys))
         text = f"revoked = {revoked_keys}\n" if revoked_keys else ""
+        # The reference refiner lacks `publish-transposed`, and so do earlier releases' schedules.
+        text += 'programs = ["compute", "publish", "pvm"]\n' * (not self.profile.has_upgrade)
         if next_key:
             text += f'next_authority = "{next_key["ed25519"]}"\n'
             text += f'next_authority_proof = "{next_key["next_authority_proof"]}"\n'
