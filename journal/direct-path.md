@@ -15,7 +15,7 @@ Traces from 256 machines showed the causes. A crashed lead cost 2.1 s. After a r
 | Knowing the groups | A status probe of each used core every 400 ms, and of the next group from 3 s before the rotation. A fallback counts only if it has answered since the home group fell silent. | Transport pings, which do not show that a restarted member cannot sign. Comparing loads before each small package, which takes two round trips. |
 | The parent after a rotation | The builder sends its guarantee along. For a root it replaces the lookup. For a hash it only starts the fetch, because another report may claim that hash. A chain's child for another group waits for that guarantee, and so names a root. | Refining on an unconfirmed mapping: the result would enter the cache, where it corroborates the child's own mapping. |
 | A package just before a rotation | It goes to the next group, which holds it until its slot. | Admitting it in the old group's slot of grace, which changes a signing rule |
-| A pair with a slow member | After three receipts that take 1.5 times the chain's median, new blocks go to a fallback core. | Hedging each late block, which adds duplicates exactly when the network is slow |
+| A pair with a slow member | After three receipts that take 1.5 times the chain's lower quartile, new blocks go to a fallback core. | Hedging each late block, which adds duplicates exactly when the network is slow |
 
 The second route, through a validator near the builder, is in [aggregator.md](aggregator.md).
 
@@ -85,6 +85,9 @@ The probes cost every builder three requests per core and 400 ms. In a `full-cou
 
 ## A test that could not fail
 The first test of a false quorum bounded the builder's latency, and passed without the sample of forwarded assurances. In a small network, the real quorum arrived regardless. It now requires that a guarantor sends its certificate before the 300 ms have passed, which takes 382 ms without the sample.
+
+## A slowdown in two steps
+Once a guarantor pushed all shards for a late cosigner, a member with 250 ms more delay raised a chain's receipts only from 410 to 640 ms, which is below the threshold. They rose to 900 ms 14 blocks later, for a reason that was not traced. By then the median was about 620 ms, so the chain stayed. The baseline is now the lower quartile. The simulation's slow member has 300 ms more delay, so that its first step exceeds the threshold.
 
 ## Open
 - A group that loses its second member delays the blocks of about 2 s, of which detection takes up to 1.3 s.

@@ -287,8 +287,8 @@ fn chain_leaves_a_pair_with_a_slow_member() {
         let [dead, slow, _] = cluster.get_guarantors(0);
         cluster.kill([dead]);
         rollup.submit_blocks(&mut chain, 16).await;
-        // It still answers each probe in time.
-        cluster.network.set_link(slow, Link { delay: 6 * LINK_DELAY, ..cluster.link });
+        // It still answers each probe in time. It delays a receipt by one trip, which is 300 ms longer.
+        cluster.network.set_link(slow, Link { delay: 7 * LINK_DELAY, ..cluster.link });
         rollup.submit_blocks(&mut chain, 24).await;
         let (receipts, latencies) = rollup.expect_chain(0..40).await;
         assert_eq!([&receipts[..16], &receipts[28..]].map(list_cores), [[0].into(), [2].into()]);

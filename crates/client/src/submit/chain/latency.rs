@@ -2,7 +2,8 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-/// The usual latency is the median of this many receipts.
+/// The usual latency is the lower quartile of this many receipts. A median would soon follow a small
+/// slowdown, and then hide a second one.
 const HISTORY_LEN: usize = 64;
 /// One slow receipt also delays its child, and the first block on a core fetches its imports.
 const SLOW_RECEIPT_COUNT: usize = 3;
@@ -22,7 +23,7 @@ impl LatencyHistory {
     pub fn add_latency(&mut self, latency: Duration) -> bool {
         let mut sorted = Vec::from(self.latencies.clone());
         sorted.sort_unstable();
-        let usual = sorted.get(sorted.len().saturating_sub(1) / 2);
+        let usual = sorted.get(sorted.len().saturating_sub(1) / 4);
         let is_slow = usual.is_some_and(|&usual| latency > usual + MIN_EXCESS.max(usual / 2));
         if self.latencies.len() == HISTORY_LEN {
             self.latencies.pop_front();
@@ -45,5 +46,13 @@ mod tests {
         assert!(!usual_ms.iter().any(&mut add_ms));
         let series_ends = (0..latencies_ms.len()).filter(|&index| add_ms(&latencies_ms[index]));
         assert_eq!(Vec::from_iter(series_ends), [8, 11]);
+    }
+
+    #[test]
+    fn slowdown_in_two_small_steps_completes_a_series() {
+        let mut history = LatencyHistory::default();
+        let mut add_ms = |latency_ms| history.add_latency(Duration::from_millis(latency_ms));
+        assert!(![[400; 14], [640; 14], [640; 14]].concat().into_iter().any(&mut add_ms));
+        assert_eq!([900; 3].map(add_ms), [false, false, true]);
     }
 }
