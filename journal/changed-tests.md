@@ -209,6 +209,6 @@ A tester who wrote none of these changes read them, and ran none. The tester is 
 
 [A second reader's verdicts](bugs/review-of-budgets-and-chains-leads.md) cover the tests that those changes touched. No second reader has checked the three changes below.
 
-- **`upload_reaches_the_end_of_the_chain_with_or_without_the_middle` lost its case `Lying`, which is weaker.** Other traffic moved its one seed to 2.70 transfer times, against a bound of 2.5. Seeds 1 to 10 gave 2.70, 2.34, 2.33, 2.39, 2.39, 2.58, 2.30, 2.48, 2.28 and 2.27, and with mean job times nine gave 2.6 and one 2.71. The cause was not traced, and no earlier commit was run with those seeds. A guess is that the early shards of the other two guarantors share the link with the second copy. The bound is unchanged: an expected failure requires it of all ten seeds, and a passing test requires it of their median.
+- **`upload_reaches_the_end_of_the_chain_with_or_without_the_middle` lost its case `Lying`, which is weaker.** Other traffic moved its one seed to 2.70 transfer times, against a bound of 2.5. Seeds 1 to 10 gave 2.70, 2.34, 2.33, 2.39, 2.39, 2.58, 2.30, 2.48, 2.28 and 2.27, and with mean job times nine gave 2.6 and one 2.71. The cause was not traced, and no earlier commit was run with those seeds. A guess is that the early shards of the other two guarantors share the link with the second copy. The bound is unchanged: a passing test requires it of their median. After later changes to the traffic, the first late seed is 38, with 2.59, so the expected failure requires it of seeds 1 to 100.
 - `an_outage_gives_503_and_never_404` now waits for a 404 before the outage. On a saturated host the validators had not synced by then, and the 503 named that reason.
 - `signal_two_assurers` now waits until the process has stopped. On a saturated host a put got 200 after two of six validators had been sent SIGSTOP. The likely cause is that other threads run until one has taken the signal; that was not confirmed.
