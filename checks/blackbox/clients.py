@@ -186,7 +186,7 @@ class Clients:
         output = take_file(path)
         if kind == "bundle":
             # The package precedes what the builder knows, and is identified by its hash.
-            tail = source.encode_bundle_data()
+            tail = source.encode_bundle_data(output or b"", self.profile.recovery_threshold)
             expected = parse_hex(package_hash) + tail
             if output is not None:
                 package = output[: -len(tail)]
