@@ -69,6 +69,10 @@ impl EarlyPushes {
         targets.sort_by_key(|target| target.duty);
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.pushes.is_empty()
+    }
+
     pub fn contains(&self, assurer: &PeerDetails) -> bool {
         self.pushes.contains_key(&assurer.id.0)
     }

@@ -122,7 +122,11 @@ impl Distributor {
             * usize::from(parameters.validator_count / 3);
         let transfer_time = estimate_third_time(third_len, self.link_mbit);
         let is_small = !is_relayed && transfer_time <= MAX_SMALL_THIRD_TIME;
-        if is_small && self.should_push_all(&guarantee, own_index, cosigner_wait) {
+        // Shards that are long enough to go early were taken over while this guarantor waited.
+        if is_small
+            && task.early_pushes.is_empty()
+            && self.should_push_all(&guarantee, own_index, cosigner_wait)
+        {
             targets.iter_mut().for_each(|target| target.duty = Duty::Own);
         }
         let mut plan =
