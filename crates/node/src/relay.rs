@@ -1,7 +1,7 @@
 //! Relays small shards to one row of the validator grid, in batches (CE 212 and 213).
 //!
 //! A small shard costs far less than its message, wake-up and fsync. With 340 packages per slot, a
-//! relay that forwards every 430 ms turns 340 of those per assurer into 14. It is not trusted:
+//! relay that forwards every 750 ms turns 340 of those per assurer into 8. It is not trusted:
 //! assurers verify shards, guarantors verify assurances, and whatever a relay fails to deliver is
 //! sent through another. `journal/shard-relay.md` has the measurements.
 

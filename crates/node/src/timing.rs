@@ -226,7 +226,7 @@ impl Timing {
     pub fn new(parameters: &Parameters) -> Self {
         let slot = parameters.slot_duration();
         let forward_interval = FORWARD_INTERVAL_PER_VALIDATOR * parameters.validator_count.into();
-        let relay_interval = slot / 14;
+        let relay_interval = slot / 8;
         let timing = Self {
             slot,
 

@@ -29,7 +29,7 @@ const SIGNER_LEN: usize = 68;
 /// One part in this many of the raw clock is not counted, since its oscillator may run fast.
 const DRIFT_DIVISOR: u64 = 1_000;
 /// A shard reaches nearly all validators within this time of reaching the leader, even through a relay.
-const MAX_LISTING_DELAY: Duration = Duration::from_millis(500);
+const MAX_LISTING_DELAY: Duration = Duration::from_secs(1);
 /// The delay is at most one part in this many of the block interval, because it adds to finality. A
 /// voter that lacks a listed shard only has to ask the leader for its entry.
 const LISTING_DELAY_DIVISOR: u32 = 4;
