@@ -77,6 +77,6 @@ Once small shards went directly, the same simulation was run with `ShardRelay::N
 **Wrong guess: that the missing measure was the cause.** Counting streams by kind showed up to 6,100 CE 205 lookups per second, against none before the burst. The overload delays the comparison of listings, so validators
 stop counting as synced. Each import by root then polled 24 or more peers although its guarantee was stored, which delayed the listings further. A stored guarantee of a root can at worst cost a retry.
 
-**Still open:** for at least six slots after the backlog has drained, repair and listings hold the queueing delay at about 10 ms, and one package in 20 takes 1.0 to 1.3 s. The test is an expected failure.
+For six slots after the backlog had drained, repair and listings still held the queueing delay at about 10 ms, and one package in 20 took 1.0 to 1.3 s. After the later cuts of the cost per package, seeds 1 to 6 have 99.2% to 100% on time. Which change did that was not traced.
 
 On processes, `cadence-relays` passed with relays and without, once each (`direct-or-relayed.md`).

@@ -98,8 +98,7 @@ fn check_recovery(shard_relay: ShardRelay) {
     assert_eq!(outcome.violations, []);
     let [before, burst, after] = outcome.output;
     // A burst without a failure would not have saturated the CPUs.
-    assert!(before >= 0.99 && (0.5..1.0).contains(&burst) && after >= 0.9, "{:?}", outcome.output);
-    assert!(after >= 0.99, "some packages are still late: {:?}", outcome.output);
+    assert!(before >= 0.99 && (0.5..1.0).contains(&burst) && after >= 0.99, "{:?}", outcome.output);
 }
 
 #[test]
@@ -107,9 +106,7 @@ fn receipts_continue_while_relays_are_saturated_and_are_on_time_afterwards() {
     check_recovery(ShardRelay::Always);
 }
 
-/// An open bug: see `journal/overload-feedback.md`. A collapse fails with another message.
 #[test]
-#[should_panic(expected = "some packages are still late")]
 fn receipts_continue_while_assurers_are_saturated_and_are_on_time_afterwards() {
     check_recovery(ShardRelay::Never);
 }
