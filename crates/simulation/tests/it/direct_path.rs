@@ -6,12 +6,14 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use coreguard_client::{Client, EventKind, SubmitEvent, SubmitOptions};
-use coreguard_network::{MessageContext, simulation::Link};
+use coreguard_network::{MessageContext, TrafficClass, simulation::Link};
 use coreguard_protocol::{
     Assurance, Reason, SegmentTreeRoot, Signature, codec,
     messages::{DirectHeader, GroupUpdate, Status, kind},
 };
-use coreguard_simulation::{Cluster, ClusterConfig, HostIndex, TestPackage, get_builder_key};
+use coreguard_simulation::{
+    Cluster, ClusterConfig, FaultyPeer, HostIndex, TestPackage, get_builder_key, get_peer,
+};
 use futures::future::select_all;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
@@ -322,4 +324,48 @@ fn split_upload_moves_to_a_lead_after_any_fault_of_a_member() {
             check_trips(measure_latency(&client, &prepare_large(cluster)).await, trip_count);
         });
     }
+}
+
+#[test]
+fn co_guarantor_that_forwards_tiny_parts_does_not_make_a_package_oversize() {
+    run(async |cluster| {
+        let [host, faulty_host, third_host] = cluster.get_guarantors(0);
+        let (work, peer) = (build_work(cluster, 40_000), FaultyPeer::start(cluster, faulty_host));
+        let (package, client) = (cluster.prepare(0, work), cluster.create_client());
+        let (encoded, extrinsics) = (&package.signed.encoded, package.signed.extrinsics.concat());
+        let encode_header = |is_split| {
+            codec::encode(&DirectHeader {
+                core: 0,
+                parents: Vec::new(),
+                aggregator: None,
+                is_split,
+            })
+        };
+        let encode_part = |offset: usize, len: usize| {
+            let prefix = ((encoded.len() + offset) as u32).to_le_bytes();
+            Bytes::from([&prefix, &extrinsics[offset..][..len]].concat())
+        };
+        let (endpoint, guarantor) = (client.endpoint(), get_peer(host));
+        let stream = endpoint.open(&guarantor, kind::SUBMIT_DIRECT, TrafficClass::Critical).await;
+        let (mut sender, mut receiver) = stream.unwrap().split();
+        sender.send(encode_header(true)).await.unwrap();
+        sender.send(encoded.clone()).await.unwrap();
+        sleep(Duration::from_millis(50)).await;
+
+        // Each part starts a run, and a buffer has at most 16,384.
+        let parts = (0..17_000).map(|index| encode_part(2 * index + 1, 1));
+        let messages = [codec::encode(&package.hash())].into_iter().chain(parts).collect();
+        let _stream = peer.open_stream(host, kind::FORWARD_SHARE, messages).await;
+        sleep(Duration::from_millis(200)).await;
+        sender.send(encode_part(0, extrinsics.len())).await.unwrap();
+        sender.finish();
+
+        let messages: [&[u8]; 3] = [&encode_header(false), encoded, &extrinsics];
+        let _ = exchange(endpoint, third_host, kind::SUBMIT_DIRECT, &messages).await;
+        let mut last_status = None;
+        while let Some(reply) = receiver.receive_optional(usize::MAX).await.unwrap() {
+            last_status = Some(codec::decode::<Status>(&reply).unwrap());
+        }
+        assert!(matches!(last_status, Some(Status::Available(_))), "{last_status:?}");
+    });
 }

@@ -20,6 +20,8 @@ use crate::{
 const MAX_INLINE_VERIFIED_LEN: usize = 32 << 10;
 /// Exceeds the packets of a bundle, and bounds the memory that a source of tiny parts can use.
 const MAX_RUN_COUNT: usize = 1 << 14;
+/// A forwarder may be faulty, so it must leave enough runs for another sender to fill each of its gaps.
+const MAX_FORWARDED_RUN_COUNT: usize = MAX_RUN_COUNT / 4;
 
 enum Stage {
     Arriving(Box<BundlePrefix>),
@@ -155,6 +157,14 @@ impl<'a> BundleWriter<'a> {
     pub fn insert_part(&self, mut part: Bytes) -> Result<bool, Reason> {
         let offset = part.try_get_u32_le().map_err(|_| Reason::Malformed)?;
         self.insert(offset as usize, &part)
+    }
+
+    /// As [`Self::insert_part`], for a co-guarantor that shares the buffer with the source.
+    pub fn insert_forwarded_part(&self, part: Bytes) -> Result<bool, Reason> {
+        if self.content.borrow().runs.len() > MAX_FORWARDED_RUN_COUNT {
+            return Err(Reason::Overloaded);
+        }
+        self.insert_part(part)
     }
 
     /// Inserts all parts of a stream.

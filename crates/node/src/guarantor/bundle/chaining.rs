@@ -210,7 +210,7 @@ pub async fn receive_from_middle(
     by_sender.send_modify(|by_sender| parts = by_sender.remove(&middle));
     let mut parts = parts.ok_or(Reason::Timeout)?;
     while let Some(part) = parts.recv().await.ok_or(Reason::Timeout)? {
-        writer.insert_part(part)?;
+        writer.insert_forwarded_part(part)?;
     }
     Ok(())
 }
