@@ -14,6 +14,7 @@ use anyhow::{Result, ensure};
 use coreguard_client::{Client, Error, SubmitOptions};
 use coreguard_evm::Chain;
 use coreguard_protocol::CoreIndex;
+use coreguard_runtime::SystemClock;
 
 use crate::{
     gateway::{Batcher, Gateway, Operation, Publisher, Readiness},
@@ -56,7 +57,7 @@ pub struct Args {
     /// This host's link rate, at which sending starts [default: 500, or 10000 on loopback]
     #[arg(long, value_name = "MBIT", value_parser = clap::value_parser!(u32).range(1..))]
     link_mbit: Option<u32>,
-    /// The L1 time from which no commitment can stall a node. All nodes of a chain need the same value
+    /// The L1 time from which no commitment can stall a node. All gateways of a chain need the same value
     #[arg(long, value_name = "UNIX_SECONDS")]
     strict_from: Option<u64>,
     /// The L1 node that gives the time of a get's l1_inclusion_block_number
@@ -85,7 +86,11 @@ async fn serve_gateway(args: &Args, client: &Client) -> Result<()> {
     let readiness = Arc::new(Readiness::new(client.clone()));
     let publisher = args.key.as_deref().map(load_seed).transpose()?.map(|seed| {
         let key = seed.derive_signing_key();
-        Arc::new(Publisher::new(client.clone(), key, cores, timeout))
+        let publisher = Publisher::new(client.clone(), key, cores, timeout);
+        Arc::new(match args.strict_from {
+            Some(_) => publisher.with_l1_clock(SystemClock),
+            None => publisher,
+        })
     });
     let (max_puts, max_gets) =
         (args.max_puts.map(|count| count.get().into()), args.max_gets.get().into());

@@ -20,7 +20,7 @@ use coreguard_protocol::{
     hex::to_hex,
 };
 use coreguard_recovery::Error::Expired;
-use coreguard_runtime::{Pool, run_blocking};
+use coreguard_runtime::{Clock, Pool, run_blocking};
 use futures::future::join_all;
 use hyper::StatusCode;
 use parking_lot::Mutex;
@@ -30,6 +30,7 @@ use super::{
     Failure,
     commitment::CertifiedCommitment,
     cores::{Cores, Limits},
+    reader::check_network_time,
 };
 
 const LEDGER_RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -39,6 +40,8 @@ pub struct Publisher {
     key: SigningKey,
     pub timeout: Duration,
     cores: Cores,
+    /// The clock that approximates the L1's time, if the chain has the strict rules.
+    l1_clock: Option<Arc<dyn Clock>>,
     /// The last package of each submission that failed although it may still be certified, by its
     /// hash on core 0 at slot 0.
     undecided_packages: Mutex<BTreeMap<WorkPackageHash, UndecidedPackage>>,
@@ -91,7 +94,12 @@ impl Publisher {
         timeout: Duration,
     ) -> Self {
         let cores = Cores::new(key.public(), cores);
-        Self { client, key, timeout, cores, undecided_packages: Mutex::default() }
+        Self { client, key, timeout, cores, l1_clock: None, undecided_packages: Mutex::default() }
+    }
+
+    /// Makes a put fail if the strict rules could reject its commitment at the time of `l1_clock`.
+    pub fn with_l1_clock(self, l1_clock: impl Clock + 'static) -> Self {
+        Self { l1_clock: Some(Arc::new(l1_clock)), ..self }
     }
 
     /// Returns what the cores admit, by the latest record that the client has.
@@ -120,6 +128,9 @@ impl Publisher {
         let receipt = self.submit_work(id, &work, update_queue).await?;
         let (guarantee, parameters) = (receipt.guarantee(), self.client.parameters());
         let (event_index, event) = self.wait_for_certification(guarantee.into()).await?;
+        if let Some(l1_clock) = &self.l1_clock {
+            check_network_time(Duration::from_millis(event.time_ms), l1_clock.now())?;
+        }
         let (core, segments_root) = (guarantee.core(), guarantee.segments_root());
         tracing::info!(
             package_hash = to_hex(&guarantee.package_hash()),

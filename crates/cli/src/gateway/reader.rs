@@ -24,10 +24,26 @@ const MAX_AWAITED_HEAD_COUNT: usize = 3;
 const HEAD_TIMEOUT: Duration = Duration::from_secs(5);
 /// An L1 block can include a transaction that was sent after its timestamp.
 const INCLUSION_MARGIN: Duration = Duration::from_secs(60);
+/// The rest of [`INCLUSION_MARGIN`] covers the difference between the system clock and the L1's time.
+const MAX_NETWORK_TIME_OFFSET: Duration = Duration::from_secs(INCLUSION_MARGIN.as_secs() / 2);
 
 /// The time since the Unix epoch at which the L1 included a commitment, if the strict rules apply
 /// to it. They leave a batcher no commitment that stalls its chain.
 pub type StrictTime = Option<Duration>;
+
+/// Fails if the strict rules could reject a package that is certified at `network_time`, and whose
+/// commitment the L1 includes at `system_time`.
+pub fn check_network_time(network_time: Duration, system_time: Duration) -> Result<(), Failure> {
+    let offset = network_time.saturating_sub(system_time);
+    if offset > MAX_NETWORK_TIME_OFFSET {
+        return Err(Failure::from_outage(format_args!(
+            "the network's time is {} s ahead of the system clock, but --strict-from allows at most \
+             {MAX_NETWORK_TIME_OFFSET:?}",
+            offset.as_secs()
+        )));
+    }
+    Ok(())
+}
 
 pub fn parse_commitment(
     client: &Client,

@@ -3,6 +3,7 @@
 use coreguard_network::{get_transfer_time, simulation::Link};
 use coreguard_protocol::{Quota, Roster};
 use coreguard_refine::BuilderAuthorizer;
+use coreguard_runtime::TokioClock;
 use coreguard_simulation::{Cluster, ClusterConfig, get_builder_key, simulate};
 use futures::future::join_all;
 use tokio::time::timeout;
@@ -68,6 +69,23 @@ fn small_puts_do_not_wait_for_each_other_on_a_distant_link() {
         let single_duration = measure_put(0).await;
         let durations = join_all((1..=6).map(measure_put)).await;
         assert!(durations.iter().all(|each| *each < single_duration * 3 / 2), "{durations:?}");
+    });
+}
+
+#[test]
+fn put_fails_if_the_strict_rules_would_reject_its_commitment() {
+    simulate(ClusterConfig::new(1, 6), async |cluster| {
+        let client = cluster.create_client();
+        for (byte, offset_secs, expected_status) in [(0, 20, None), (1, 600, Some(503))] {
+            let l1_clock = TokioClock::new(client.clock().now() - Duration::from_secs(offset_secs));
+            let publisher = Publisher::new(client.clone(), get_builder_key(), [0], TIMEOUT);
+            let readiness = Readiness::new(client.clone());
+            let batcher =
+                Batcher::start(publisher.with_l1_clock(l1_clock).into(), readiness.into());
+            let failure = put_input(&batcher, vec![byte; 100].into()).await.err();
+            assert_eq!(failure.as_ref().map(|failure| failure.status.as_u16()), expected_status);
+            assert!(failure.is_none_or(|failure| failure.message.contains("--strict-from")));
+        }
     });
 }
 
