@@ -101,9 +101,15 @@ impl Ledger {
         let (parameters, mut rng) = (chain.parameters(), chain.create_rng("ledger poll"));
         let (mut claims, mut deadline) = (BTreeMap::<Public, Position>::new(), None);
         let mut warning_time = Instant::now() + PREDECESSOR_WARNING_INTERVAL;
+        let mut claims_epoch_index = None;
         loop {
             let slot = parameters.get_slot(chain.agreement.wait_for_steady_time().await);
-            let epoch = chain.get_latest_epoch(parameters.get_epoch_index(slot));
+            let epoch_index = parameters.get_epoch_index(slot);
+            let epoch = chain.get_latest_epoch(epoch_index);
+            // A term begins with an epoch, and `set_start_slot` requires claims from after its start.
+            if claims_epoch_index.replace(epoch_index) != Some(epoch_index) {
+                claims.clear();
+            }
             claims.insert(chain.own_key, Position::default());
             claims.retain(|key, _| epoch.find_validator(key).is_some());
             let count_reached = |claims: &BTreeMap<_, Position>| {
