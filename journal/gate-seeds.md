@@ -28,9 +28,12 @@ Four of these six faults are one mistake: a rule spoke of a *validator* where it
 | 930821 | Invariant 4 counted the holders whose append had succeeded. | A power loss failed an append that had reached the disk, and the next start found the shard. | The start's scan reports it too. The seed passes with the same digest of all messages. |
 | 942182 | Invariant 8 waited 40 slots only for receipts whose assurers it had observed, and required all others at once. | A receipt with assurances of faulty peers was pending between two listings, five blocks after a halt. | One wait of 40 slots covers both. |
 | 942405 | P1 allowed the validators' time to lag by one slot. | Eight of nine validators were down or had wrong clocks twice, and each outage cost 3 to 5 s. The guarantees allow an outage's length, and [no rule can do better](bugs/outage-shortens-time-offset.md). | It allows the length of each outage of more than two thirds. Once a quorum signs again, the allowance shrinks to the measured lag, and never grows without another outage. |
+| 956414 | `follow` could omit a false report only if another report of its hash had a `Certified` event. | A receipt certifies a report too, and its event can come much later. See below. | Receipts count as well. |
 | None | `follow` had to return each certified forgery with a unique hash. | See below. | It may omit one only if a host has since falsely claimed a repetition over CE 219. |
 
 Suppose that one validator claims a repetition, 681 deny it and 341 are silent. If the silent ones are faulty, the claim is true and the follower must omit the false report, or it returns a hash twice. If they are down and the claim is a lie, it sees the same. Waiting is no way out, since colluders could then end every follower with `ExpiredCursor`. A report that matches its package is returned in both cases, and the check still requires that.
+
+In 956414, colluders repeated in slot 44 the hash of a package of slot 30 that had a receipt. All four answers over CE 219 truthfully claimed the repetition, and the follower omitted the forgery at 99 s. The ledger certified the forgery at 112 s, but left the real report undecided and then halted. The check read the events at about 248 s, and the real report's came at 249.9 s, so it took the hash for unique and required both reports. That contradicts the promise of each package once, and `report_that_repeats_the_hash_of_another_slots_package_is_not_returned`. The check now exempts only what it would have exempted after that event, and still requires the report that has the receipt. The product did not change, and the seed passes. No range has run with this check. The debug line of an event now has its package hash, which this trace needed.
 
 Two checks became stricter.
 
@@ -64,5 +67,6 @@ A key at another index still confirms its old shard of a certified report, since
 | **c40de102** | **950000 to 951999** | **None** |
 | 0fc44d0a | About 1,220 from 952000 | 952441, 952796 |
 | **d81ab103** | **954000 to 955999** | **None** |
+| 32a19a74 | 886 from 956000 | 956414 |
 
-A range that is incomplete was stopped for newer code.
+The range of 32a19a74 was stopped after 886 seeds. Every other incomplete range was stopped for newer code.

@@ -138,7 +138,8 @@ impl LedgerHistory {
         require(is_signed, 1, || format!("block {height} has no quorum"))?;
         state.commit(&transition);
         for event in &transition.events {
-            tracing::debug!(?event.kind, "{}", describe(&event.entry, "has an event"));
+            let package = to_hex(&event.entry.package_hash);
+            tracing::debug!(?event.kind, %package, "{}", describe(&event.entry, "has an event"));
         }
         for event in transition.events.iter().filter(|event| event.kind == EventKind::Certified) {
             require(

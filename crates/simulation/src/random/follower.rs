@@ -66,6 +66,12 @@ impl Follower {
             certified.entry(entry.package_hash).or_default().push(entry);
         }
         certified.retain(|_, entries| entries.len() == 1);
+        // A receipt certifies a report too, and its event may come after that of a false one.
+        for package in workload.list_certified() {
+            if let Some(entries) = certified.get_mut(&package.hash().0) {
+                entries.retain(|entry| entry.report_hash == package.report.hash().0);
+            }
+        }
         let list_skipped = |cluster: &Cluster| {
             let (packages, state) = (workload.list_retained(cluster, 0), self.state.lock());
             let oldest_anchor = cluster.parameters().get_oldest_retained_anchor(cluster.get_slot());
