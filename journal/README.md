@@ -38,6 +38,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [The schedule in the ledger](ledger-schedule.md)
 - [Listings, followers and `Expired` by the ledger](ledger-clients.md)
 - [Reading the ledger, and its final order](final-order.md)
+- [The EVM verifier](evm-verifier.md)
 
 ## Guarantors and load
 
@@ -56,6 +57,8 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [PVM programs in worker processes](pvm-workers.md)
 - [Recovery after throttles](recovery-after-throttles.md)
 - [The outage of a third of 1,023 validators](outage-at-full-count.md)
+- [The direct path](direct-path.md)
+- [Late timers on machines that are half idle](timer-lag.md)
 
 ## Bundles, shards and imports
 
@@ -75,6 +78,9 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Imports from assurers: liars, disks and slow CPUs](cold-imports.md)
 - [Hedged fetch: fixed or adaptive over-asking](hedged-fetch.md)
 - [Imports from slow and distant sources](slow-sources.md)
+- [Assurances through a validator near the builder](aggregator.md)
+- [Direct pushes or relays, and validators that are down](direct-or-relayed.md)
+- [The shards of a slow cosigner](slow-cosigner.md)
 
 ## Storage
 
@@ -83,6 +89,8 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [The cost of storing a shard](group-commit.md)
 - [Unreadable blocks](unreadable-blocks.md)
 - [The network repairs a package once](repair.md)
+- [The bytes and the index of 1.65 billion small entries](entry-size.md)
+- [Publishing a file once instead of twice](transposed-publish.md)
 
 ## Tickets
 
@@ -105,6 +113,8 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Finding dead validators on an idle network](heartbeat.md)
 - [One request layer, backoff, rate limiter and fan-out](typed-requests.md)
 - [One loop asks peers](asking-peers.md)
+- [Small shards as calls](datagram-calls.md)
+- [Congestion control for short bursts](short-bursts.md)
 
 ## Clients and interfaces
 
@@ -122,6 +132,10 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Independent clients](independent-clients.md)
 - [A follower's order and its first slot](follower-order.md)
 - [Showing the fewest holders, and deferring replacements by them](fewest-holders.md)
+- [The receipt of a file of several packages](file-receipts.md)
+- [Uploading and reading the parts of a file](file-uploads.md)
+- [Puts that share a package](gateway-batches.md)
+- [Commitments with one verdict](gateway-commitments.md)
 
 ## CPU, memory and measurements
 
@@ -142,6 +156,9 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [The tail of maximum packages](target-tail.md)
 - [What the fixes to 5c6e8ca cost](cost-of-fixes.md)
 - [Runs up to 6912f48](runs-up-to-6912f48.md)
+- [The second target at full size](cadence-at-full-size.md)
+- [Maximum packages after the rebuild of the small packages' path](maximum-packages.md)
+- [The cost of a package for each validator](package-cost.md)
 
 ## Tests and reviews
 
@@ -163,3 +180,5 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [A review against the specifications](specification-review.md)
 - [A newcomer's read](design-read.md)
 - [A shorter manual](manual.md)
+- [The seeds that failed the ledger's gate](gate-seeds.md)
+- [Running the checks on the switch to the ledger](switch-checks.md)

@@ -78,3 +78,49 @@ The pacers kept 499 Mbit/s, and one machine's tunnel dropped 85 of a million pac
 ## Questions for the third 256 machines
 1. Do the aggregator, the takeover from a late cosigner and the shorter listing delay remove both misses?
 2. If so, what has the new path done to `target-internet` and `target-two-cpus`, against 7ca1b54f on the same machines? A sample has no slow paths between machines, which make their tail.
+
+## With the aggregator, on busy machines
+One run of d724628e, which adds the [aggregator](aggregator.md), the [takeover from a late cosigner](slow-cosigner.md) and a listing delay of 250 ms. The hypervisor withheld 15% of the median machine's CPU time, and 36% at p90, so these machines were nearly as busy as the first.
+
+**One machine is missing, and it was the worst.** Its two builders were late from slot 0 and gave up 198 of 384 blocks, and it had not finished at the time limit. 7ca1b54f took up to 15 s on it too. Invariant 1 fails only for want of its validators' records, by the three violations that the report shows of 18. The other invariants hold.
+
+| ms from the due time, no faults | p50 | p90 | p99 | Last | Limit: p50; p99 |
+|---|---|---|---|---|---|
+| The second signer has admitted it | 62 | 116 | 172 | 1,004 | 42; 90 |
+| It has the bundle | 79 | 157 | 371 | 1,506 | 49; 117 |
+| It has refined | 137 | 250 | 457 | 1,549 | 90; 204 |
+| It has signed | 144 | 264 | 475 | 1,554 | |
+| **The builder has the receipt** | **362** | **514** | **795** | 2,042 | **203; 352** |
+| The same with 200 down | 396 | 551 | 886 | 4,468 | 257; 364 |
+
+| On time | Heavy | Light | With the missing machine's blocks all late |
+|---|---|---|---|
+| No faults | 99.31% | 99.77% | 98.3%; 99.4% |
+| 200 down | **98.55%** | 99.63% | 97.6%; 99.2% |
+
+**The p99 to finality was 6.6 s**, and 5.7 to 6.1 s with 200 down. The shorter listing delay shows no gain: the median is 3.1 s as before, and a block took up to 3.5 s.
+
+In each second, a validator computed for 484 ms (executor 208, verifying and storing 150, refine 107), waited 251 ms for a CPU, synced for 166 and sent for 51. The takeover made 29% of the pushes duplicates, against 2%, and the aggregator added 3.8 million datagrams per slot. For that, the slowest 1% with 200 down spent 409 ms after the second signature in place of 513, although the machines were busier. No run separates the two changes.
+
+**Why the last were last.** 87% of the slowest 1% had their builder or signer on a saturated machine, against 7% of the fastest 90%. By the worst of a package's machines, 0.3 to 0.5% were late where the hypervisor took under 40%, and 4.4% where it took more.
+
+## Maximum packages on the same machines
+`target-internet` then ran once on d724628e and once on 7ca1b54f. **My time limit ended the first during its checks**, because one host was 20 s late, and only 69 of 256 summaries exist. The table compares the same packages, in ms less refine.
+
+| | d724628e: p50, p90, p99 | 7ca1b54f | 7ca1b54f, all packages |
+|---|---|---|---|
+| `data`, 558 packages | 1,489, 1,949, 2,453 | 1,537, 2,129, 2,754 | 1,559, 2,268, 3,864 |
+| `imports`, 63 packages | 1,630, 1,862, 2,391 | 1,679, 2,129, 2,540 | 1,644, 2,129, 2,683 |
+
+So the first target has neither gained nor lost clearly, and misses 1,500. The executor took 590 ms per slot against 575. `target-two-cpus` did not run.
+
+## What stands in the way
+| Obstacle | Measurement | Next |
+|---|---|---|
+| A pair with one starved member | 4.4% late there, and ten times fewer elsewhere | Leave such a pair sooner. A chain now waits for three slow receipts. |
+| A builder on a starved machine | 198 of 384 blocks given up, and 159 of 192 in the first run | Untraced, since both hosts' summaries are lost. Reproduce it with a stalled builder: it may be a chain that cannot catch up. |
+| From the second signature to the receipt | 211 ms, against a limit of about 113 | Measure the assurer's share: up to 10 ms for a commit, the sync and three hand-overs between threads. |
+| Slow leaders of the ledger | Blocks of up to 3.5 s | A leader serves about ten streams per voter and block, in sequence. Use calls, and shorten the 2 s timeout. |
+| CPU time | 0.45 to 0.55 ms per package beside refine, against an aim of 0.12 | The profile is flat. The link emulation and the history are in it. |
+
+The three clusters used 944 core-hours, of which half went into starting them. A host whose follower cannot keep up waits for 80 blocks, so give a run 200 s after its last slot.
