@@ -167,7 +167,8 @@ pub fn build_record(id: u8) -> Record {
         anchor_slot: id.into(),
         guarantee: bytes.clone(),
     };
-    let shard = ShardData { overlap_len: 0,
+    let shard = ShardData {
+        overlap_len: 0,
         index: 1,
         bundle_shard: bytes.clone(),
         segment_shards: bytes.clone(),
