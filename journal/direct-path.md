@@ -94,3 +94,8 @@ Once a guarantor pushed all shards for a late cosigner, a member with 250 ms mor
 - If all of a parent's guarantors are dead, its imports take 400 to 800 ms on 256 machines. A builder with the report check has the segments, and could send them.
 - A builder that has just lost its path to two guarantors waits for `share_repeat_delay`, 500 ms, until the transport has noticed.
 - An import by hash at a new group polls 128 validators.
+
+## A builder on a slow link
+The choice of three copies used the pacer's rate, which stays at `link_mbit` for an endpoint that sends to three peers. On a simulated link of 20 Mbit/s, each package of 1 MB so took 1.3 s, where one copy takes 0.4. A chain above a third of its link could never keep up, which may be what happened to the starved builders [on 256 machines](cadence-at-full-size.md).
+
+The choice now uses the sum of the three paths' rates, and every package after the first takes 0.54 s. The first still takes 1.1 s, and so does each run of the CLI. A path learns its rate only from loss, so a link whose queue holds all three copies is not noticed. No run on processes has tested this.

@@ -240,6 +240,16 @@ impl Endpoint {
         peers.iter().map(|peer| engine.get_peer_state(peer)).collect()
     }
 
+    /// Returns the rate at which data can be sent to all of `peers` together. Only their paths show a
+    /// slow uplink to an endpoint that sends to few peers.
+    pub fn estimate_rate_mbit(&self, peers: impl IntoIterator<Item = PeerId>) -> u32 {
+        let (send_rate_mbit, engine) = (self.get_send_rate_mbit(), self.engine.lock());
+        let rates = peers.into_iter().filter_map(|peer| engine.get_path_rate(&peer));
+        let total_rate = rates.reduce(|total, rate| total + rate);
+        total_rate
+            .map_or(send_rate_mbit, |rate| send_rate_mbit.min((rate / 125_000.0).ceil() as u32))
+    }
+
     /// Lists the peers that are unreachable, each with the time at which it became so.
     pub fn list_unreachable_peers(&self) -> Vec<(PeerId, tokio::time::Instant)> {
         self.engine.lock().list_unreachable_peers()

@@ -115,6 +115,11 @@ impl DirectAttempts {
     }
 }
 
+fn are_copies_short(upload_len: usize, rate_mbit: u32) -> bool {
+    upload_len <= MAX_DIRECT_LEN
+        && get_transfer_time(VALS_PER_CORE * upload_len, rate_mbit) <= MAX_UPLOAD_TIME
+}
+
 impl Client {
     /// Returns how a package of `upload_len` bytes is first sent to `group`. A split upload fails with
     /// any member, so it needs all three to be connected and prompt.
@@ -123,10 +128,11 @@ impl Client {
             self.endpoint.get_peer_state(&PeerId(*key)).is_connected
                 && self.slow_guarantors.get_time(key).is_none()
         };
-        let upload_time = get_transfer_time(upload_len, self.endpoint.get_send_rate_mbit());
+        let rate_mbit = self.endpoint.estimate_rate_mbit(group.iter().copied().map(PeerId));
+        let upload_time = get_transfer_time(upload_len, rate_mbit);
         if group.iter().any(|key| self.outdated_guarantors.get_time(key).is_some()) {
             UploadPlan::Lead
-        } else if self.is_short_upload(upload_len) {
+        } else if are_copies_short(upload_len, rate_mbit) {
             UploadPlan::Copies
         } else if SPLIT_UPLOAD_TIMES.contains(&upload_time) && group.iter().all(is_healthy) {
             UploadPlan::Halves
@@ -136,9 +142,7 @@ impl Client {
     }
 
     pub(super) fn is_short_upload(&self, upload_len: usize) -> bool {
-        let send_rate_mbit = self.endpoint.get_send_rate_mbit();
-        upload_len <= MAX_DIRECT_LEN
-            && get_transfer_time(VALS_PER_CORE * upload_len, send_rate_mbit) <= MAX_UPLOAD_TIME
+        are_copies_short(upload_len, self.endpoint.get_send_rate_mbit())
     }
 
     pub(super) fn build_direct_header(

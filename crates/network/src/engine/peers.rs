@@ -213,6 +213,11 @@ impl Engine {
         peers.map(|(id, peer)| (PeerId(*id), peer.unreachable_at.into())).collect()
     }
 
+    /// Returns the bytes per second of the path to `id`, if it has a connection.
+    pub fn get_path_rate(&self, id: &PeerId) -> Option<f64> {
+        Some(self.connections[self.peers.get(&id.0)?.connection?].path.get_rate())
+    }
+
     pub fn get_peer_address(&self, id: &PeerId) -> Option<SocketAddr> {
         let connection = self.peers.get(&id.0).and_then(|peer| peer.connection);
         let established = connection.map(|key| &self.connections[key]).filter(|c| c.is_established);

@@ -5,7 +5,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use coreguard_client::{Client, EventKind, SubmitEvent, SubmitOptions};
+use coreguard_client::{Client, EventKind, PackageBuilder, SubmitEvent, SubmitOptions};
 use coreguard_network::{MessageContext, TrafficClass, simulation::Link};
 use coreguard_protocol::{
     Assurance, Reason, SegmentTreeRoot, Signature, codec,
@@ -367,5 +367,24 @@ fn co_guarantor_that_forwards_tiny_parts_does_not_make_a_package_oversize() {
             last_status = Some(codec::decode::<Status>(&reply).unwrap());
         }
         assert!(matches!(last_status, Some(Status::Available(_))), "{last_status:?}");
+    });
+}
+
+/// The client assumes 500 Mbit/s at first.
+#[test]
+fn builder_on_a_slow_link_sends_one_copy_after_its_first_package() {
+    let config = ClusterConfig { packages_per_slot: 48, ..ClusterConfig::new(1, 12) };
+    run_with(config, async |cluster| {
+        let client = cluster.create_client();
+        cluster.network.set_link(*cluster.list_clients().end(), Link { mbit: 20, ..cluster.link });
+        let mut latencies = Vec::new();
+        for index in 0..12 {
+            let work = PackageBuilder::compute(1).extrinsic(vec![index; 1_000_000].into());
+            latencies.push(measure_latency(&client, &cluster.prepare(0, work)).await);
+            sleep(Duration::from_secs((index % 3).into())).await;
+        }
+        // One copy takes 400 ms.
+        let max_latency = Duration::from_millis(800);
+        assert!(latencies[1..].iter().all(|&latency| latency < max_latency), "{latencies:?}");
     });
 }
