@@ -102,7 +102,7 @@ One run of d724628e, which adds the [aggregator](aggregator.md), the [takeover f
 
 In each second, a validator computed for 484 ms (executor 208, verifying and storing 150, refine 107), waited 251 ms for a CPU, synced for 166 and sent for 51. The takeover made 29% of the pushes duplicates, against 2%, and the aggregator added 3.8 million datagrams per slot. For that, the slowest 1% with 200 down spent 409 ms after the second signature in place of 513, although the machines were busier. No run separates the two changes.
 
-**Why the last were last.** 87% of the slowest 1% had their builder or signer on a saturated machine, against 7% of the fastest 90%. By the worst of a package's machines, 0.3 to 0.5% were late where the hypervisor took under 40%, and 4.4% where it took more.
+**Why the last were last.** 87% of the slowest 1% had their builder or signer on a saturated machine, against 7% of the fastest 90%. With 200 down it was 66% against 3%. By the worst of a package's machines, 0.3 to 0.5% were late where the hypervisor took under 40%, and 4.4% where it took more.
 
 ## Maximum packages on the same machines
 `target-internet` then ran once on d724628e and once on 7ca1b54f. **My time limit ended the first during its checks**, because one host was 20 s late, and only 69 of 256 summaries exist. The table compares the same packages, in ms less refine.

@@ -46,8 +46,8 @@ pub(crate) struct LedgerCache {
     unconfirmed: OnceLock<Arc<Self>>,
     /// Whether a validator has answered a comparison of clocks.
     pub(crate) has_compared_clock: AtomicBool,
-    /// Concurrent first reads share one comparison.
-    clock_comparison: tokio::sync::Mutex<()>,
+    /// When the last comparison ended. Concurrent first reads share one, even if it fails.
+    clock_comparison: tokio::sync::Mutex<Option<Instant>>,
 }
 
 #[derive(Default)]
@@ -275,11 +275,12 @@ impl Client {
     /// Returns the current epoch, or the last one if the schedule is known to have ended.
     pub(super) async fn fetch_present_epoch(&self) -> Result<Arc<Epoch>, Error> {
         // A slow clock would select a retired roster, whose keys may have leaked.
-        let has_compared_clock = || self.ledger.has_compared_clock.load(Relaxed);
-        if !has_compared_clock() {
-            let _turn = self.ledger.clock_comparison.lock().await;
-            if !has_compared_clock() {
+        if !self.ledger.has_compared_clock.load(Relaxed) {
+            let wait_start = Instant::now();
+            let mut last_end = self.ledger.clock_comparison.lock().await;
+            if last_end.is_none_or(|end| end <= wait_start) {
                 Box::pin(self.sync_clock()).await;
+                *last_end = Some(Instant::now());
             }
         }
         let slot = self.get_current_slot();

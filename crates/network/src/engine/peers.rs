@@ -213,9 +213,10 @@ impl Engine {
         peers.map(|(id, peer)| (PeerId(*id), peer.unreachable_at.into())).collect()
     }
 
-    /// Returns the bytes per second of the path to `id`, if it has a connection.
+    /// Returns the bytes per second of the path to `id`, if it is connected and reachable.
     pub fn get_path_rate(&self, id: &PeerId) -> Option<f64> {
-        Some(self.connections[self.peers.get(&id.0)?.connection?].path.get_rate())
+        let peer = self.peers.get(&id.0).filter(|peer| peer.get_state().is_connected)?;
+        Some(self.connections[peer.connection?].path.get_rate())
     }
 
     pub fn get_peer_address(&self, id: &PeerId) -> Option<SocketAddr> {

@@ -373,9 +373,14 @@ fn co_guarantor_that_forwards_tiny_parts_does_not_make_a_package_oversize() {
 /// The client assumes 500 Mbit/s at first.
 #[test]
 fn builder_on_a_slow_link_sends_one_copy_after_its_first_package() {
+    [0, 1].into_iter().for_each(check_slow_link);
+}
+
+fn check_slow_link(dead_guarantor_count: usize) {
     let config = ClusterConfig { packages_per_slot: 48, ..ClusterConfig::new(1, 12) };
     run_with(config, async |cluster| {
         let client = cluster.create_client();
+        cluster.kill(cluster.get_guarantors(0).into_iter().take(dead_guarantor_count));
         cluster.network.set_link(*cluster.list_clients().end(), Link { mbit: 20, ..cluster.link });
         let mut latencies = Vec::new();
         for index in 0..12 {
