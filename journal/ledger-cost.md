@@ -93,3 +93,14 @@ In the profile the ledger costs about 12 ms on the pool `short`, of which BLS is
 | No check of the statements before the prevote | 1.8 | It needs a new rule for locks. |
 | The walk does not read each core's last event from its file after a flush. | 1 | That read detects forks. |
 | A step writes its log in the same job. | 0.5 | It would hold a permit of the signing log during a pairing check. |
+
+## Third attempt
+Relays forward eight times per slot in place of 14, and the listing delay is 1 s with blocks of 6 s. 7ca1b54f and 877e617d alternated as above, again on AMD EPYC without AVX-512. All six runs pass the scenario, with every package inside its slot.
+
+| CPU-s per slot, 7ca1b54f | 877e617d | Worst p99, ms: 7ca1b54f | 877e617d | Peak mean MB |
+|---|---|---|---|---|
+| 91.3 | 102.9 | 568 | 1,316 | 60, 72 |
+| 84.1 | 108.2 | 605 | 967 | 60, 72 |
+| 90.7 | 104.1 | 588 | 1,166 | 60, 71 |
+
+**The medians differ by 13.4, and the gate allows 12.** The longer rounds were computed to save 7.8. They saved about 3, and cost about 300 ms of the p99, so that lever is used up. The remaining ideas of the last table, without the relays, add up to 5.9 by calculation.
