@@ -104,3 +104,12 @@ Relays forward eight times per slot in place of 14, and the listing delay is 1 s
 | 90.7 | 104.1 | 588 | 1,166 | 60, 71 |
 
 **The medians differ by 13.4, and the gate allows 12.** The longer rounds were computed to save 7.8. They saved about 3, and cost about 300 ms of the p99, so that lever is used up. The remaining ideas of the last table, without the relays, add up to 5.9 by calculation.
+
+### On a Xeon with AVX-512
+These are single runs that did not alternate, so they do not replace the table above. They suggest that the difference is near zero where the IFMA code runs.
+
+| Commit | Run | CPU-s per slot | Worst p99, ms | Peak mean MB |
+|---|---|---|---|---|
+| 7ca1b54f, without LTO | 14 slots | 78.4 | 532 | 61 |
+| 7b138577, without LTO, beside compilers | 14 slots | 71.3 | 867 | 77 |
+| e7770fb3 | The whole scenario, which passes | 78.8 | 860 | 79, of 80 allowed |

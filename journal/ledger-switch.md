@@ -1,9 +1,22 @@
 # The switch to the ledger, and why it is not in the tree
 
 ## State
+**The switch is not in the tree, and neither is the work on top of it:** the direct path, calls, packed commits, the transposed publish, files of any size, the EVM verifier and the gateway's commitments. The commit "Take the switch and the work on it out of the tree" removes them, and reverting it restores them. Their last change of code is e7770fb3, on which `.ci/run` passed. The journal's pages on those subjects describe that commit.
+
+| Condition of the gate | Result |
+|---|---|
+| 2,000 new seeds | It holds at c40de102 and at d81ab103. Of 886 later seeds, one failed by a fault of its check. No range ran on e7770fb3. See [the seeds](gate-seeds.md). |
+| Every package of `full-count` inside its slot | It holds in three of three runs of 14 slots, and in one whole run. An earlier whole run collapsed. |
+| At most 12 more CPU-seconds per slot | **It costs 13.4 more** on a CPU without AVX-512. See [the cost](ledger-cost.md#third-attempt). |
+
+At e7770fb3, `cadence`, `cadence-crash` and `cadence-relays` each passed their one run on an idle host, with every package on time. The p99 of the worst class was 497, 675 and 719 ms. Its README has 9 known issues.
+
+The rest of this page describes the first attempt. Its failing seeds and tests, and the findings of its client review, are fixed.
+
+## The first attempt
 All four users of the polls were switched, and their polls deleted: `Expired`, listings and followers; completeness, handover and roots; retention; the schedule. The same commits add `follow --final`, `follow_ledger`, `proof`, `network recover`, and the ledger's monitoring. Their README has 13 known issues in place of 41, but several of the removed ones became stated limits.
 
-**The gate does not hold, so commit 32dd1d0f removes all of that again. `git revert 32dd1d0f` restores it.** The switch's last commit is dacbaa18. Its decisions are in [completeness](completeness.md), [retention](retention.md), [the schedule](ledger-schedule.md), [listings](ledger-clients.md), [the final order](final-order.md) and [the gate](ledger-gate.md). Those pages describe that commit.
+The gate did not hold, so commit 32dd1d0f removed all of that again. The switch's last commit is dacbaa18. Its decisions are in [completeness](completeness.md), [retention](retention.md), [the schedule](ledger-schedule.md), [listings](ledger-clients.md), [the final order](final-order.md) and [the gate](ledger-gate.md). Those pages describe that commit.
 
 Against the tree without it, the switch adds 9,655 lines of product source and deletes 9,622. The design expected 6,000 fewer lines. The figures include the new features and the unit tests inside source files.
 
