@@ -53,18 +53,19 @@ def fetch_records(cluster):
 
 
 def split_schedule(cluster, minority_horizon_epochs, majority_horizon_epochs):
-    """Leaves all validators stopped, and validator 0 with records that its ledger does not have, as
-    after an upgrade."""
+    """Leaves all validators stopped, and validator 0 with an unconfirmed record of its own."""
     node, *others = cluster.nodes
     stop_authority(cluster)
     stop_nodes(cluster.nodes)
-    save_disks(cluster.nodes, "backup")
+    save_disks(others, "backup")
     cluster.start_nodes(cluster.nodes)
     sign_records(cluster, minority_horizon_epochs, "lost.records")
-    cluster.sleep_slots(2)
     stop_nodes(cluster.nodes)
-    shutil.copy(node.data_directory / "logs/schedule", node.directory / "backup/logs/schedule")
-    restore_disks(cluster.nodes, "backup")
-    cluster.start_nodes(others)
+    # A data directory of 5c6e8ca has no such file.
+    (node.data_directory / "state/confirmed-schedule-end").unlink(missing_ok=True)
+    restore_disks(others, "backup")
+    for each in others:
+        each.start()
+    cluster.sleep_slots(10)
     sign_records(cluster, majority_horizon_epochs, "first-host.records")
     stop_nodes(others)

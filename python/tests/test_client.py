@@ -27,8 +27,7 @@ async def test_file_round_trip(devnet, client, size):
     guarantees: list[Guarantee] = []
     package = devnet.build_package(size % 2 * 2, data)
     receipt = await client.submit_package(package, on_guarantee=guarantees.append)
-    # Each guarantor may combine another pair of signatures.
-    assert guarantees[-1].report == receipt.guarantee.report
+    assert guarantees[-1] == receipt.guarantee
     assert devnet.verify_with_cli(receipt, data)["package_hash"] == f"0x{package.hash.hex()}"
     assert await client.fetch_file(receipt.guarantee) == data
     assert await client.fetch_file(receipt.guarantee, from_shards=True) == data

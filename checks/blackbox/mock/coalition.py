@@ -67,8 +67,7 @@ class Coalition:
         # By erasure root, the valid forgeries that were signed before their slot was settled.
         self.timely_forgeries: dict[bytes, Guarantee] = {}
         self.groups: dict[tuple[int, int], dict[int, bytes]] = {}
-        # By query.
-        self.first_ledger_replies: dict[bytes, bytes] = {}
+        self.seal_lists: dict[tuple[int, bytes], dict[int, bytes]] = {}
         # By epoch and ticket.
         self.ticket_ids: dict[bytes, bytes] = {}
         self.tasks: set[asyncio.Task[None]] = set()
@@ -216,8 +215,7 @@ class Coalition:
             [(mock.index, mock), (mock.index, mock)],
             [(mock.index, mock)],
         ]
-        # Without the record of `slot`, they may be its guarantors.
-        if outsiders and group:
+        if outsiders:
             choices.append([(item.index, item) for item in [*members[:1], *outsiders]])
         return self.forge_guarantee(claims, slot, self.rng.choice(choices), INVALID)
 

@@ -1,8 +1,7 @@
-"""After a shared clock jump, all six validators restart without their ledgers. None may
-delete the overtaken package. In the control they keep them.
+"""After a shared clock jump, all six validators restart without `state/running-time`. None may
+delete the overtaken package. In the control they keep the file.
 """
 
-import shutil
 import time
 
 from support import IS_CONTROL
@@ -16,7 +15,7 @@ def test_all_running_times_lost(cluster):
     for node in nodes:
         node.stop()
         if not IS_CONTROL:
-            shutil.rmtree(node.data_directory / "ledger")
+            (node.data_directory / "state/running-time").unlink()
     cluster.start_nodes(nodes)
     time.sleep(25)
     numbers = [node.number for node in nodes if list_unserved(cluster, node, reports)]

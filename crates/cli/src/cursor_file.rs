@@ -6,11 +6,10 @@ use std::{
     fs::{File, TryLockError},
     io::{self, Write},
     path::{Path, PathBuf},
-    str::FromStr,
 };
 
-use anyhow::{Result, bail};
-use coreguard_client::{Error, files};
+use anyhow::{Result, bail, ensure};
+use coreguard_client::{Cursor, files};
 use coreguard_runtime::read_limited;
 
 /// A longer file is replaced by its last line.
@@ -27,7 +26,7 @@ pub struct CursorFile {
 
 impl CursorFile {
     /// Returns the file at `path`, and its cursor unless it is absent or empty.
-    pub fn open<C: FromStr<Err = Error>>(path: &Path) -> Result<(Self, Option<C>)> {
+    pub fn open(path: &Path) -> Result<(Self, Option<Cursor>)> {
         // Compaction replaces the file, so it cannot carry the lock itself.
         let path = &files::resolve_target(path)?;
         let lock =
@@ -40,11 +39,9 @@ impl CursorFile {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
             file => read_limited(file?, 0, MAX_FILE_LEN)?,
         };
-        let text = String::from_utf8_lossy(&contents);
-        let cursor = match text.lines().rev().find_map(|line| line.parse().ok()) {
-            None if !contents.is_empty() => Some(text.parse()?),
-            cursor => cursor,
-        };
+        let cursor =
+            String::from_utf8_lossy(&contents).lines().rev().find_map(|line| line.parse().ok());
+        ensure!(cursor.is_some() || contents.is_empty(), coreguard_client::Error::InvalidCursor);
         Ok((Self { path: path.into(), log: None, _lock: lock }, cursor))
     }
 

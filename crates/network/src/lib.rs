@@ -7,7 +7,6 @@
 
 mod ack_delay;
 mod batch;
-mod calls;
 mod config;
 mod congestion;
 mod endpoint;
@@ -26,7 +25,6 @@ mod socket;
 mod stream;
 mod tls;
 
-pub use calls::{CallOutcome, CallSet, IncomingCall};
 pub use config::{EndpointConfig, OutsiderLimits, Role, get_transfer_time};
 pub use endpoint::{Endpoint, EndpointStats, Incoming, PeerState};
 pub use engine::SHORT_QUEUE_BYTES;

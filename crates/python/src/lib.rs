@@ -14,7 +14,6 @@ mod call;
 mod chain;
 mod client;
 mod errors;
-mod file;
 mod follower;
 mod journal;
 mod network;
@@ -33,8 +32,7 @@ mod _native {
         call::Call,
         chain::{ChainSubmitter, PendingBlock},
         client::Client,
-        file::verify_file_receipt,
-        follower::{Cursor, Follower, LedgerCursor, LedgerFollower},
+        follower::{Cursor, Follower},
         journal::Journal,
         network::{Network, Parameters, load_secret_key, verify_receipt},
         package::{build_package, compute_file_root, is_segment_proven},
@@ -46,7 +44,6 @@ mod _native {
         module.add("MAX_FILE_SIZE", PackageBuilder::max_file_len())?;
         module.add("MAX_REFINE_GAS", jam_types::max_refine_gas())?;
         module.add("PUBLISH_CODE_HASH", Program::Publish.code_hash().0)?;
-        module.add("PUBLISH_TRANSPOSED_CODE_HASH", Program::PublishTransposed.code_hash().0)?;
         module.add("SEGMENT_SIZE", coreguard_protocol::SEGMENT_LEN)
     }
 }

@@ -6,10 +6,9 @@ use std::{
     sync::Arc,
 };
 
-use coreguard_protocol::{ChainView, WorkPackageHash, WorkReportHash};
+use coreguard_protocol::{ChainView, WorkReportHash};
 use coreguard_store::{
-    FileSystem, Identity, Key, MemoryFileSystem, ShardLocation, Store, StoreConfig,
-    invert_section_byte, locate_shards,
+    FileSystem, Identity, Key, MemoryFileSystem, ShardLocation, Store, StoreConfig, locate_shards,
 };
 use rand::{Rng, seq::IteratorRandom};
 
@@ -67,23 +66,17 @@ impl Cluster {
         let locations = locate_shards(Arc::new(disk.clone()), Path::new(DATA_DIRECTORY));
         for location in locations.expect("the disk is readable") {
             if location.entry.package_hash == package.hash().0 {
+                let (offset, mut byte) = (self.rng.random_range(location.range), [0]);
+                let file = disk.open(&location.path, false).expect("the section exists");
                 // An unreadable block is damaged already.
-                let _ = invert_section_byte(
-                    &disk,
-                    &location.path,
-                    self.rng.random_range(location.range),
-                );
+                if file.read_at(&mut byte, offset).is_ok() {
+                    file.write_at(&[!byte[0]], offset)
+                        .and_then(|()| file.sync())
+                        .expect("it works");
+                }
             }
         }
-        self.record_damage(index, package.hash());
-    }
-
-    fn record_damage(&self, index: HostIndex, package: WorkPackageHash) {
-        self.observer.suspend_assurance(index, package);
-        let mut history = self.observer.ledger.lock();
-        history.record_shard_loss(self.get_host(index).validator, |entry| {
-            entry.package_hash == package.0
-        });
+        self.observer.suspend_assurance(index, package.hash());
     }
 
     /// Makes the block with the end of the newest shard unreadable, or any block of any file of host
@@ -116,7 +109,7 @@ impl Cluster {
                 && range.start < offset + 2 * BLOCK_LEN
                 && offset < range.end + BLOCK_LEN
             {
-                self.record_damage(index, entry.package_hash.into());
+                self.observer.suspend_assurance(index, entry.package_hash.into());
             }
         }
         path
@@ -128,7 +121,7 @@ impl Cluster {
     }
 
     /// Returns those of `report_hashes` whose guarantee the disk of host `index` has.
-    pub fn select_stored(
+    pub(crate) fn select_stored(
         &self,
         index: HostIndex,
         report_hashes: impl Iterator<Item = WorkReportHash>,

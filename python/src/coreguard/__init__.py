@@ -1,15 +1,6 @@
 """The coreguard client: submit data, verify receipts, follow cores and fetch proven segments."""
 
-from ._native import (
-    MAX_FILE_SIZE,
-    SEGMENT_SIZE,
-    Cursor,
-    Journal,
-    LedgerCursor,
-    Network,
-    verify_file_receipt,
-    verify_receipt,
-)
+from ._native import MAX_FILE_SIZE, SEGMENT_SIZE, Cursor, Journal, Network, verify_receipt
 from .builder import build_package, load_key
 from .chain import ChainSubmitter, PendingBlock
 from .client import Client
@@ -21,7 +12,6 @@ from .errors import (
     ExpiredError,
     IncompleteListingError,
     InvalidDataError,
-    LedgerForkError,
     OutcomeUnknownError,
     Reason,
     RefusedError,
@@ -30,13 +20,11 @@ from .errors import (
     UnavailableError,
     UnconfirmedReceiptError,
 )
-from .follower import FinalPackage, Follower, LedgerFollower
+from .follower import Follower
 from .values import (
     Bundle,
     Certificate,
     Description,
-    FileProgress,
-    FileReceipt,
     Guarantee,
     Import,
     ListedPackage,
@@ -63,18 +51,12 @@ __all__ = [
     "Description",
     "ExpiredCursorError",
     "ExpiredError",
-    "FileProgress",
-    "FileReceipt",
-    "FinalPackage",
     "Follower",
     "Guarantee",
     "Import",
     "IncompleteListingError",
     "InvalidDataError",
     "Journal",
-    "LedgerCursor",
-    "LedgerFollower",
-    "LedgerForkError",
     "ListedPackage",
     "Network",
     "OutcomeUnknownError",
@@ -94,6 +76,5 @@ __all__ = [
     "WorkError",
     "build_package",
     "load_key",
-    "verify_file_receipt",
     "verify_receipt",
 ]

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use coreguard_protocol::{
-    Parameters, Roster, Slot, ValIndex, Validator,
+    ChainView, Parameters, Roster, Slot, ValIndex, Validator,
     messages::{RepairStatus, count_fewest_holders},
 };
 use futures::future::join_all;
@@ -139,14 +139,15 @@ impl Holder {
 async fn fetch_oldest_anchor(client: &Client) -> Slot {
     let (parameters, slot) = (client.parameters(), client.get_current_slot());
     let oldest_anchor = parameters.get_oldest_retained_anchor(slot);
-    let may_be_retained = |index| {
+    let may_be_overtaken = |index| {
         let first_slot = parameters.get_epoch_start(client.schedule.get_key_start(index));
         (1..=oldest_anchor).contains(&first_slot)
     };
-    if !(0..parameters.validator_count).any(may_be_retained) {
+    if !(0..parameters.validator_count).any(may_be_overtaken) {
         return oldest_anchor;
     }
-    client.skip_expired_anchors(0).await
+    let epoch = client.schedule.get_latest_epoch(parameters.get_epoch_index(slot));
+    client.poll_stored_anchor(&epoch, slot).await.unwrap_or(oldest_anchor)
 }
 
 /// Returns the indices whose keys differ between the rosters.

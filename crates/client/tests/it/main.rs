@@ -3,7 +3,6 @@
 mod authority;
 mod cluster;
 mod discovery;
-mod files;
 mod reads;
 mod rollup;
 mod statuses;

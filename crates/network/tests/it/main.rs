@@ -2,7 +2,6 @@
 
 mod batch_streams;
 mod buffers;
-mod calls;
 mod congestion;
 mod echo;
 mod failures;

@@ -1,6 +1,7 @@
 //! All that `repair` knows of custody: which reports may be repaired, and which shards are taken.
 //!
-//! A report may be repaired once its guarantee is stored, unless the ledger has decided against it.
+//! A report may be repaired once its guarantee is stored, unless it is withdrawn. Ingest checks that
+//! again when the shard arrives.
 
 use std::{future::ready, sync::Arc};
 
@@ -27,7 +28,7 @@ pub struct MissingShard {
     pub guarantee: VerifiedGuarantee,
     /// Otherwise rebuilding it has failed, and only earlier holders of the index are asked.
     pub may_rebuild: bool,
-    /// Whether it may have enough holders despite such a failure, by a poll or by the ledger.
+    /// Whether a poll of all validators has found enough holders since such a failure.
     pub is_recoverable: bool,
 }
 
@@ -77,7 +78,8 @@ impl Backlog {
             let verdicts = verdicts.lock();
             let may_copy = position.anchor_slot < copied_end
                 && !verdicts.get(position).is_some_and(Verdict::rules_out_handover);
-            may_copy || verdicts.may_rebuild(position)
+            (may_copy || verdicts.may_rebuild(position))
+                && !synchronizer.custody.seals.is_withdrawn(position)
         });
         if positions.is_empty() || !synchronizer.can_store_shards() {
             return Vec::new();
@@ -93,7 +95,7 @@ impl Backlog {
                 Lookup::GuaranteeMissing if may_rebuild => self.search_guarantee(position).await?,
                 Lookup::GuaranteeMissing | Lookup::Held => return None,
             };
-            let is_recoverable = matches!(verdict, Some(Verdict::Recoverable | Verdict::Pending));
+            let is_recoverable = verdict == Some(Verdict::Recoverable);
             Some(MissingShard { guarantee, may_rebuild, is_recoverable })
         };
         let shards = Vec::from_iter(positions.into_iter().zip(lookups).map(find_shard));

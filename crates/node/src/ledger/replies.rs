@@ -39,7 +39,7 @@ impl Ledger {
         }
         let update = if blocks.is_empty() {
             let snapshot = self.run_command(Command::CreateSnapshot).await?;
-            snapshot.ok_or(Reason::NotSynced)?
+            Update::Snapshot(snapshot.ok_or(Reason::NotSynced)?.into())
         } else {
             Update::Blocks(blocks)
         };

@@ -7,6 +7,7 @@ mod package;
 mod read;
 mod repair;
 mod repair_summary;
+mod seal;
 mod sync;
 mod ticket;
 
@@ -16,6 +17,7 @@ pub use package::*;
 pub use read::*;
 pub use repair::*;
 pub use repair_summary::*;
+pub use seal::*;
 pub use sync::*;
 pub use ticket::*;
 

@@ -6,5 +6,6 @@ mod fixture;
 mod network;
 mod receipt;
 mod schedule;
+mod seal_model;
 mod signatures;
 mod vectors;

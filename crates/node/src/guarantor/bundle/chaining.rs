@@ -199,8 +199,7 @@ pub async fn announce_lens(
     pending().await
 }
 
-/// Inserts the parts that `middle` forwards, until the last.
-pub async fn receive_from_middle(
+async fn receive_from_middle(
     job: &Job,
     middle: ValIndex,
     writer: &BundleWriter<'_>,
@@ -210,7 +209,7 @@ pub async fn receive_from_middle(
     by_sender.send_modify(|by_sender| parts = by_sender.remove(&middle));
     let mut parts = parts.ok_or(Reason::Timeout)?;
     while let Some(part) = parts.recv().await.ok_or(Reason::Timeout)? {
-        writer.insert_forwarded_part(part)?;
+        writer.insert_part(part)?;
     }
     Ok(())
 }
