@@ -1,7 +1,7 @@
 # The switch to the ledger, and why it is not in the tree
 
 ## State
-**The switch is not in the tree, and neither is the work on top of it:** the direct path, calls, packed commits, the transposed publish, files of any size, the EVM verifier and the gateway's commitments. The commit "Take the switch and the work on it out of the tree" removes them, and reverting it restores them. Their last change of code is e7770fb3, on which `.ci/run` passed. The journal's pages on those subjects describe that commit.
+**The switch is not in the tree, and neither is the work on top of it:** the direct path, calls, packed commits, the transposed publish, files of any size, the EVM verifier and the gateway's commitments. Commit 9c35087f removes them, and `git revert 9c35087f` restores them. Their last change of code is e7770fb3, on which `.ci/run` passed. The journal's pages on those subjects describe that commit.
 
 | Condition of the gate | Result |
 |---|---|
