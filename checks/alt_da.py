@@ -28,7 +28,7 @@ DA_LAYER_BYTES = range(127)
 MAX_COMMITMENT_SIZE = 99
 # From docs/gateway.md.
 MAX_INPUT_SIZE = 12_607_488
-SEGMENTS_ROOT_OFFSET = 11
+NETWORK_OFFSET = 3
 INPUT_SIZES = [1, 2, 4_103, 4_104, 4_105, 130_672, 1_000_000, 4_000_000, 12_000_000]
 GATEWAY_TIMEOUT_SECS = 20
 RETRY_TIMEOUT_SECS = 120
@@ -152,8 +152,7 @@ class Checker:
         if not is_generic_commitment(commitment):
             self.report_violation(f"{commitment.hex()} is not a short generic commitment")
         with self.lock:
-            if self.commitments.setdefault(data, commitment) != commitment:
-                self.report_violation(f"a retried put got another commitment, {commitment.hex()}")
+            self.commitments[data] = commitment
             if self.inputs.setdefault(commitment, data) != data:
                 self.report_violation(f"two inputs have the commitment {commitment.hex()}")
         return True
@@ -166,7 +165,7 @@ class Checker:
         return status == HTTPStatus.OK
 
     def put_and_get(self, data: bytes, writers: list[Gateway], readers: list[Gateway]) -> None:
-        """Retries the put as a batcher does. Once it is acknowledged, no reader may answer 404."""
+        """Retries the put as a batcher does. After its 200, no reader may answer 404 or 418."""
         wait_until(
             lambda: any(self.try_put(writer, data) for writer in writers),
             f"a put of {len(data)} bytes",
@@ -218,12 +217,15 @@ def check_limits(checker: Checker, writer: Gateway, reader: Gateway) -> None:
     checker.check_status("oversized put", writer.put_input(bytes(MAX_INPUT_SIZE + 1)), 413)
     checker.check_status("put without a key", reader.put_input(b"input"), 403)
     commitment = checker.commitments[b"input"]
-    for malformed in [b"", commitment[:-1], commitment + b"\0", bytes(33)]:
-        checker.check_status(f"get of 0x{malformed.hex()}", reader.get_input(malformed), 400)
-    for offset in range(len(commitment)):
-        response = reader.get_input(flip_bit(commitment, offset))
-        expected = [404] if offset >= SEGMENTS_ROOT_OFFSET else [400, 404]
-        checker.check_status(f"get with byte {offset} changed", response, *expected)
+    for foreign in [
+        b"",
+        bytes(33),
+        *(flip_bit(commitment, offset) for offset in range(NETWORK_OFFSET)),
+    ]:
+        checker.check_status(f"get of 0x{foreign.hex()}", reader.get_input(foreign), 400)
+    flipped = [flip_bit(commitment, offset) for offset in range(NETWORK_OFFSET, len(commitment))]
+    for damaged in [commitment[:-1], commitment + b"\0", *flipped]:
+        checker.check_status(f"get of 0x{damaged.hex()}", reader.get_input(damaged), 418)
 
 
 def measure_puts_per_second(checker: Checker, gateway: Gateway) -> float:
@@ -263,7 +265,9 @@ def check_kills(
 def check_outage(checker: Checker, writer: Gateway, reader: Gateway, data: bytes) -> None:
     """Without a quorum, `data` cannot be put, and no commitment can be proved to be unknown."""
     wait_until(lambda: not reader.is_ready(), "/ready to report the outage")
-    unknown_commitment = flip_bit(checker.commitments[b"input"], SEGMENTS_ROOT_OFFSET)
+    # Version 0, with the length 1 and a root that no package has.
+    network_tag = checker.commitments[b"input"][NETWORK_OFFSET : NETWORK_OFFSET + 4]
+    unknown_commitment = b"\x01\x4a\x00" + network_tag + b"\x01" + bytes(67)
     with ThreadPoolExecutor() as executor:
         put = executor.submit(writer.put_input, data)
         get = executor.submit(reader.get_input, unknown_commitment)

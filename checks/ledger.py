@@ -3,7 +3,8 @@
     cargo build --release --workspace --bin coreguard --example rollup
     python3 checks/ledger.py target/release
 
-Each round kills the sequencer, the follower or a third of the validators less one, with SIGKILL.
+Each round kills a sequencer, the follower or a third of the validators less one, with SIGKILL.
+With `--sequencers 2`, two sequencers race on every parent. A second follower starts at the end.
 """
 
 import argparse
@@ -61,7 +62,9 @@ class Run:
         return (self.directory / name).read_text()
 
 
-def run_ledger(run: Run, validator_count: int, slot_ms: int, rng: random.Random) -> Counter[str]:
+def run_ledger(
+    run: Run, validator_count: int, slot_ms: int, sequencers: list[str], rng: random.Random
+) -> Counter[str]:
     """Returns the number of kills of each kind of process."""
     options = f"--dir net --validators {validator_count} --slot-ms {slot_ms}"
     run.start_process("devnet", f"coreguard devnet {options}")
@@ -70,9 +73,10 @@ def run_ledger(run: Run, validator_count: int, slot_ms: int, rng: random.Random)
     builder = run.run_command("show-key --key net/builder.key")["ed25519"]
     rollup = f"examples/rollup {NETWORK} --core 0 --blocks {BLOCK_COUNT}"
     roles = {
-        "sequencer": f"{rollup} --dir sequencer --key net/builder.key",
-        "follower": f"{rollup} --dir follower --follow {builder}",
+        name: f"{rollup} --dir {name} --key net/builder.key --seed {index}"
+        for index, name in enumerate(sequencers)
     }
+    roles["follower"] = f"{rollup} --dir follower --follow {builder}"
     validators = [
         (f"validator-{index}", f"coreguard node --config net/validator-{index}/config.toml")
         for index in range(validator_count)
@@ -98,18 +102,31 @@ def run_ledger(run: Run, validator_count: int, slot_ms: int, rng: random.Random)
         for name, line in targets:
             run.start_process(name, line)
         time.sleep(rng.uniform(0, 5) * slot_ms / 1_000)
+    run.start_process("late-follower", f"{rollup} --dir late-follower --follow {builder}")
+    run.processes["late-follower"].wait(TIMEOUT_SLOTS * slot_ms / 1_000)
+    run.is_running("late-follower")
     return kill_counts
 
 
-def check_outcome(run: Run) -> None:
+def check_outcome(run: Run, sequencers: list[str]) -> Counter[str]:
+    """Returns how many blocks of each sequencer are in the chain."""
     packages = run.run_command(f"list {NETWORK} --core 0")["packages"]
-    if len(packages) != BLOCK_COUNT:
-        sys.exit(f"the core has {len(packages)} packages, expected {BLOCK_COUNT}")
-    sequencer, follower = (
-        json.loads(run.read_file(f"{name}/checkpoint.json")) for name in ("sequencer", "follower")
-    )
-    if sequencer["state"] != follower["state"]:
-        sys.exit("the follower's state differs from the sequencer's")
+    if len(packages) != (expected_count := BLOCK_COUNT * len(sequencers)):
+        sys.exit(f"the core has {len(packages)} packages, expected {expected_count}")
+    states = {
+        name: json.loads(run.read_file(f"{name}/checkpoint.json"))["state"]
+        for name in [*sequencers, "follower", "late-follower"]
+    }
+    if differing := [name for name in states if states[name] != states["late-follower"]]:
+        sys.exit(f"the states of {differing} differ from the late follower's")
+    chain, win_counts = run.read_file("late-follower.log"), Counter[str]()
+    for name in sequencers:
+        for height in range(BLOCK_COUNT):
+            receipt = run.run_command(f"verify {name}/block-{height}.receipt {NETWORK} --offline")
+            win_counts[name] += f"block {height}: package {receipt['package_hash']}" in chain
+    if win_counts.total() != BLOCK_COUNT or not all(win_counts.values()):
+        sys.exit(f"expected {BLOCK_COUNT} blocks, and some of each sequencer: {win_counts}")
+    return win_counts
 
 
 def main() -> None:
@@ -117,20 +134,24 @@ def main() -> None:
     parser.add_argument("binaries", type=Path, help="the directory that contains coreguard")
     parser.add_argument("--validators", type=int, default=12)
     parser.add_argument("--slot-ms", type=int, default=500)
+    parser.add_argument("--sequencers", type=int, default=1)
     parser.add_argument("--seed", type=int, default=1)
     args = parser.parse_args()
-    start = time.monotonic()
+    start, rng = time.monotonic(), random.Random(args.seed)
+    sequencers = [f"sequencer-{index}" for index in range(args.sequencers)]
     with tempfile.TemporaryDirectory() as directory:
         run = Run(args.binaries.resolve(), Path(directory))
         try:
-            kill_counts = run_ledger(run, args.validators, args.slot_ms, random.Random(args.seed))
-            check_outcome(run)
+            kill_counts = run_ledger(run, args.validators, args.slot_ms, sequencers, rng)
+            win_counts = check_outcome(run, sequencers)
         finally:
             for process in run.processes.values():
                 process.terminate()
                 process.wait()
     elapsed = time.monotonic() - start
-    print(f"{BLOCK_COUNT} packages and equal states in {elapsed:.0f} s; kills: {dict(kill_counts)}")
+    print(
+        f"equal states in {elapsed:.0f} s; blocks: {dict(win_counts)}; kills: {dict(kill_counts)}"
+    )
 
 
 if __name__ == "__main__":

@@ -20,6 +20,23 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: More than half of the margin above the quorum is gone. Run coreguard status.
+      - alert: CoreguardLedgerHalted
+        expr: coreguard_ledger_halted == 1
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: This validator gets no new block, so it deletes nothing and takes no new schedule record. Run coreguard status.
+      - alert: CoreguardLedgerForked
+        expr: coreguard_ledger_conflict_height > 0
+        labels: { severity: critical }
+        annotations:
+          summary: A quorum has signed a block that conflicts with this validator's ledger. See "A fork of the ledger" in the operator guide.
+      - alert: CoreguardSlotsNotClosing
+        expr: coreguard_ledger_open_slots > 600 and coreguard_ledger_halted == 0
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: Blocks arrive, but an anchor slot has been open for two hours. That is normal only after an upgrade from 0.3.0.
       - alert: CoreguardScheduleEnding
         # A validator whose clock is ahead is syncing, and its remaining time is wrong.
         expr: coreguard_schedule_remaining_seconds < 3600 and coreguard_syncing == 0

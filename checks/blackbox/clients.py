@@ -31,7 +31,12 @@ class Clients:
         self.cluster, self.history, self.profile = cluster, cluster.history, cluster.profile
         self.certified: list[Submission] = []
         self.file_numbers = itertools.count()
+        # If set, it replaces the cluster's binary.
+        self.binary: Path | None = None
         (cluster.directory / "files").mkdir()
+
+    def run_command(self, *arguments: str) -> Call:
+        return self.cluster.run_client_command(*arguments, binary=self.binary)
 
     def create_path(self) -> Path:
         return self.cluster.directory / "files" / str(next(self.file_numbers))
@@ -49,6 +54,15 @@ class Clients:
             for item in self.certified
             if min_remaining <= item.call.result["retention_end_slot"] - now <= max_remaining
         ]
+
+    def find_expired(self) -> list[Submission]:
+        """Returns the certified packages whose retention the ledger ended at least a slot ago.
+        A halt delays that end."""
+        if not (expired := self.find_certified(-1e9, -1)):
+            return []
+        status = self.run_command("status", "--samples", "0").result or {}
+        end_slot = (status.get("first_retained_slot") or 0) - 1
+        return [item for item in expired if item.call.result["anchor_slot"] < end_slot]
 
     def submit_random_package(self, rng: random.Random) -> None:
         boundary_count = rng.choice([1, 2, 63, 64, 65]) * SEGMENT_LEN + rng.choice([-1, 0, 1])
@@ -77,7 +91,7 @@ class Clients:
         elif defect == "bad_index" and sources:
             source = rng.choice(sources)
             options += format_import(source, source.call.result["export_count"], rng.random() < 0.5)
-        elif defect == "expired" and (expired := self.find_certified(-1e9, -1)):
+        elif defect == "expired" and (expired := self.find_expired()):
             options += format_import(expired[-1], 0, is_by_hash=True)
         elif defect != "unauthorized":
             defect = None
@@ -100,7 +114,7 @@ class Clients:
         timeout_secs: int = SUBMIT_TIMEOUT_SECS,
     ) -> Submission:
         file, receipt_path = self.write_file(content.generate_bytes()), self.create_path()
-        call = self.cluster.run_client_command(
+        call = self.run_command(
             *["submit", "--key", "unauthorized.key" if defect == "unauthorized" else "builder.key"],
             *["--core", str(cores[0]), *[f"--fallback-core={core}" for core in cores[1:]]],
             *["--file", str(file), "--receipt", str(receipt_path), *options],
@@ -117,7 +131,7 @@ class Clients:
 
     def request_receipt(self, package_hash: str) -> None:
         options = ["--package", package_hash, "--output", str(self.create_path())]
-        call = self.cluster.run_client_command("receipt", *options)
+        call = self.run_command("receipt", *options)
         self.history.receipt_requests[package_hash] = call
 
     def verify_receipt(self, receipt: bytes, content: Content, rng: random.Random) -> None:
@@ -131,7 +145,7 @@ class Clients:
             body = rng.choice([body, flip_bit(receipt[:300], rng) + receipt[300:-32]])
             receipt = body + compute_hash(body)
         paths = [self.write_file(receipt), self.write_file(data)]
-        call = self.cluster.run_client_command("verify", str(paths[0]), "--file", str(paths[1]))
+        call = self.run_command("verify", str(paths[0]), "--file", str(paths[1]))
         for path in paths:
             path.unlink()
         self.history.verifications.append(Verification(call, kind, kind == "intact"))
@@ -156,7 +170,7 @@ class Clients:
         selection = ["--package", package_hash]
         if kind in ("audit", "receipt"):
             output_options = ["--output", str(path)] if kind == "receipt" else []
-            call = self.cluster.run_client_command(kind, *selection, *output_options)
+            call = self.run_command(kind, *selection, *output_options)
             receipt, actual = take_file(path), call.result and call.result["report_hash"]
             report_hash = source.call.result["report_hash"]
             return Read(
@@ -168,11 +182,11 @@ class Clients:
             indices, expected = select_segments(source.content, rng)
             selection += ["--index", ",".join(map(str, indices))]
         selection += ["--from-shards"] if rng.random() < 0.8 else []
-        call = self.cluster.run_client_command("fetch", kind, *selection, "--output", str(path))
+        call = self.run_command("fetch", kind, *selection, "--output", str(path))
         output = take_file(path)
         if kind == "bundle":
             # The package precedes what the builder knows, and is identified by its hash.
-            tail = source.encode_bundle_data()
+            tail = source.encode_bundle_data(output or b"", self.profile.recovery_threshold)
             expected = parse_hex(package_hash) + tail
             if output is not None:
                 package = output[: -len(tail)]
@@ -226,12 +240,12 @@ class Clients:
 
     def list_core(self, core: int, first_slot: int = 0) -> None:
         options = ["--core", str(core), "--from-slot", str(first_slot)]
-        call = self.cluster.run_client_command("list", *options)
+        call = self.run_command("list", *options)
         self.history.listings.append(Listing(call, core, first_slot))
 
     def view_lottery(self, node: Node, epoch: int) -> None:
         options = ["--key", f"{node.name}/validator.key", "--epoch", str(epoch)]
-        call = self.cluster.run_client_command("tickets", *options)
+        call = self.run_command("tickets", *options)
         self.history.lottery_views.append(LotteryView(call, node.key, epoch))
 
 

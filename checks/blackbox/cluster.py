@@ -190,6 +190,8 @@ class Cluster:
         self.past_builder_keys.update(builder_keys)
         revoked_keys = sorted(self.past_builder_keys.difference(builder_keys))
         text = f"revoked = {revoked_keys}\n" if revoked_keys else ""
+        # The reference refiner lacks `publish-transposed`, and so do earlier releases' schedules.
+        text += 'programs = ["compute", "publish", "pvm"]\n' * (not self.profile.has_upgrade)
         if next_key:
             text += f'next_authority = "{next_key["ed25519"]}"\n'
             text += f'next_authority_proof = "{next_key["next_authority_proof"]}"\n'
@@ -243,12 +245,16 @@ class Cluster:
             raise RuntimeError(f"coreguard {' '.join(arguments)} failed: {call.log}")
         return call.result
 
-    def run_client_command(self, *arguments: str, kill_after_secs: float | None = None) -> Call:
-        return self.run_command([*arguments, *self.network_options], kill_after_secs)
+    def run_client_command(
+        self, *arguments: str, kill_after_secs: float | None = None, binary: Path | None = None
+    ) -> Call:
+        return self.run_command([*arguments, *self.network_options], kill_after_secs, binary)
 
-    def run_command(self, arguments: list[str], kill_after_secs: float | None = None) -> Call:
+    def run_command(
+        self, arguments: list[str], kill_after_secs: float | None = None, binary: Path | None = None
+    ) -> Call:
         return self.run_program(
-            [*self.command_prefix, self.binary], [*arguments, "--json"], kill_after_secs
+            [*self.command_prefix, binary or self.binary], [*arguments, "--json"], kill_after_secs
         )
 
     def run_program(

@@ -1,5 +1,6 @@
 """The clients and receipts of a previous release, against upgraded validators."""
 
+import copy
 import random
 import subprocess
 import sys
@@ -17,6 +18,9 @@ class PreviousRelease:
 
     def __init__(self, clients: Clients, binary: Path) -> None:
         self.clients, self.cluster, self.binary = clients, clients.cluster, binary
+        # They share the certified packages with the upgraded clients.
+        self.old_clients = copy.copy(clients)
+        self.old_clients.binary = binary
         # Its cursor file is then continued by the new release.
         self.has_follow = b"\n  follow " in subprocess.check_output([binary, "--help"])
         self.source_directory = self.cluster.directory / "previous-python"
@@ -48,7 +52,7 @@ class PreviousRelease:
             path = clients.write_file(bytes.fromhex(submission.receipt or ""))
             call = cluster.run_client_command("verify", str(path))
             cluster.history.verifications.append(Verification(call, "intact", True))
-        cluster.binary = self.binary
+        clients = self.old_clients
         for core in range(cluster.profile.core_count):
             self.run_python_client(rng)
             source = clients.submit_file(Content(rng.getrandbits(64), 3_000_000), [core], [], [])
@@ -59,4 +63,3 @@ class PreviousRelease:
                 for kind in COMMAND_READ_KINDS
             ]
             clients.list_core(core)
-        cluster.binary = cluster.new_binary

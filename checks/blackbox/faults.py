@@ -141,8 +141,10 @@ class FaultInjector:
         self.restart_all(slot, lambda node: shutil.rmtree(node.data_directory))
 
     def upgrade_network(self) -> None:
-        """Follows the changelog's order: the validators, then the authority and the clients."""
+        """Follows the changelog's order: the clients, the validators and then the authority."""
         cluster, slots = self.cluster, self.profile.fault_slots
+        cluster.sleep_until(slots.start)
+        cluster.binary = cluster.new_binary
         for position, node in enumerate(self.rng.sample(cluster.nodes, len(cluster.nodes))):
             cluster.sleep_until(slots.start + position * len(slots) / len(cluster.nodes))
             node.stop(signal.SIGTERM)
@@ -152,8 +154,6 @@ class FaultInjector:
         cluster.sleep_until(slots.stop)
         cluster.kill_authority()
         cluster.start_authority(cluster.new_binary)
-        cluster.sleep_slots(self.profile.window_slots)
-        cluster.binary = cluster.new_binary
 
     def replace_validators(self) -> None:
         """Predecessors leave at different times after the handover, the first one at once. The

@@ -9,6 +9,7 @@ from typing import Any
 
 from .merkle import build_tree, encode_proof, split_segments
 from .profiles import Profile
+from .transposition import find_transposed_package, transpose_file
 
 
 @dataclass
@@ -53,9 +54,14 @@ class Submission:
     defect: str | None
     receipt: str | None
 
-    def encode_bundle_data(self) -> bytes:
-        """Returns what follows the package in its bundle: the file, the imports, their proofs."""
+    def encode_bundle_data(self, bundle_start: bytes, threshold: int) -> bytes:
+        """Returns what follows the package in its bundle: the file, the imports, their proofs.
+
+        `bundle_start` begins with the package, whose program determines the file's layout.
+        """
         data, proofs = self.content.generate_bytes(), b""
+        if package := find_transposed_package(bundle_start):
+            data = transpose_file(data, threshold, len(package))
         for item in self.imports:
             segments = split_segments(item.content.generate_bytes())
             tree = build_tree(segments)

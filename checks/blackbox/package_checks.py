@@ -158,7 +158,7 @@ class PackageChecker:
         package = self.history.packages.get(package_hash)
         if package and self.verdict.item_counts[REPORT_MATCHES] < MAX_REFINED_COUNT:
             counts = self.profile.recovery_threshold, self.profile.validator_count
-            data = submission.encode_bundle_data()
+            data = submission.encode_bundle_data(bytes.fromhex(package), counts[0])
             expected_report = compute_report(*counts, bytes.fromhex(package), data, mappings)
             check_item(
                 REPORT_MATCHES, compute_hash(expected_report) == report.report_hash, evidence

@@ -82,8 +82,19 @@ class Procedures:
         self.verdict.check_item(name, read.actual == read.expected, describe_call(read.call))
 
     def check_file_limit(self) -> Submission:
-        name = "limit: the largest file is certified, and no larger one"
-        self.check_submit(name, False, byte_count=MAX_FILE_LEN + 1)
+        name = "limit: the largest file of one package is certified, and a larger one is split"
+        data = self.rng.randbytes(MAX_FILE_LEN + 1)
+        file = str(self.clients.write_file(data))
+        receipt, copy = self.clients.create_path(), self.clients.create_path()
+        options = ["--key", "builder.key", "--core", "0", "--receipt", str(receipt)]
+        call = self.clients.run_command("submit", *options, "--file", file)
+        is_split = call.is_success and call.result["part_count"] == 2
+        self.verdict.check_item(name, is_split, describe_call(call))
+        call = self.clients.run_command(
+            "fetch", "file", "--receipt", str(receipt), "--output", str(copy)
+        )
+        is_exact = call.is_success and copy.read_bytes() == data
+        self.verdict.check_item(name, is_exact, describe_call(call))
         return self.check_submit(name, True, byte_count=MAX_FILE_LEN)
 
     def check_forgeries(self, source: Submission) -> None:

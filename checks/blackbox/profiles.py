@@ -123,7 +123,7 @@ PROFILES = {
         ),
         # One epoch spans the run, so that the mocks stay one group.
         Profile(
-            "liars-expiry", 9, epoch_slots=720, is_scripted=True, has_load=False, is_live=False
+            "liars-expiry", 12, epoch_slots=720, is_scripted=True, has_load=False, is_live=False
         ),
         # A quorum of the validators are mocks.
         Profile("liars-control", 9, is_scripted=True, is_control=True, has_load=False),
@@ -146,7 +146,6 @@ PROFILES = {
         ),
         Profile("outputs", 6, is_scripted=True, has_load=False, has_namespaces=True),
         Profile("years", 6, is_scripted=True),
-        Profile("years-unassisted", 6, is_scripted=True),
         Profile("slips", 6, epoch_slots=8, is_scripted=True),
         Profile("addresses", 6, is_scripted=True),
         Profile(

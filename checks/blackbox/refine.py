@@ -8,6 +8,7 @@ from .merkle import (
     compute_shard_leaf,
     split_segments,
 )
+from .transposition import CODE_HASH, gather_file
 from .wire import SEGMENT_LEN, Decoder, compute_hash, encode_compact, encode_int, encode_list
 
 IMPORT_SPECIFIER_LEN = 32 + 2
@@ -38,14 +39,16 @@ def refine_item(package: Decoder, data: bytes) -> tuple[bytes, list[bytes]]:
     payload = package.read_blob()
     import_count = len(package.read_list(lambda: package.read_bytes(IMPORT_SPECIFIER_LEN)))
     lens = package.read_list(lambda: Decoder(package.read_bytes(32 + 4)[32:]).read_int(4))
-    file_len = sum(lens)
-    gas = -(-(len(payload) + file_len + SEGMENT_LEN * (import_count + export_count)) // 8)
+    file = extrinsics = data[: sum(lens)]
+    if service_and_code_hash.endswith(CODE_HASH):
+        file = gather_file(payload, extrinsics)
+    gas = -(-(len(payload) + sum(lens) + SEGMENT_LEN * (import_count + export_count)) // 8)
     fields = [
         *[service_and_code_hash, compute_hash(payload), accumulate_gas],
-        *[b"\0", encode_compact(4), encode_int(file_len, 4)],
-        *map(encode_compact, [gas, import_count, len(lens), file_len, export_count]),
+        *[b"\0", encode_compact(4), encode_int(len(file), 4)],
+        *map(encode_compact, [gas, import_count, len(lens), sum(lens), export_count]),
     ]
-    return b"".join(fields), split_segments(data[:file_len])
+    return b"".join(fields), split_segments(file)
 
 
 def compute_report(

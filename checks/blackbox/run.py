@@ -73,6 +73,11 @@ def run_profile(cluster: Cluster, seed: int) -> None:
         tasks += [partial(repeat_action, action, index, gap) for index in range(count)]
     if previous:
         tasks.append(partial(repeat_action, previous.run_python_client, 0, 1.5))
+        for action in (
+            previous.old_clients.submit_random_package,
+            previous.old_clients.read_random_package,
+        ):
+            tasks.append(partial(repeat_action, action, READER_COUNT, 2.0))
     if profile.tickets_per_validator:
         tasks += [partial(watch_lottery, index) for index in range(profile.validator_count)]
     run_concurrently(tasks)

@@ -177,6 +177,7 @@ class Cluster:
         has_fake_clocks=False,
         prepare_nodes=None,
         age_secs=0,
+        state_header="",
     ):
         self.slot_ms, self.horizon_epochs = slot_ms, horizon_epochs
         self.epoch_slots, self.rotation_slots = epoch_slots, rotation_slots
@@ -187,7 +188,7 @@ class Cluster:
         self.nodes = [self.create_node() for _ in range(validator_count)]
         if prepare_nodes:
             prepare_nodes(self.nodes)
-        self.write_desired_state()
+        self.write_desired_state(state_header)
         self.run_command(
             *["network", "create", "--output", "network.json", *self.get_plan_arguments()],
             *["--slot-ms", slot_ms, "--epoch-slots", epoch_slots],

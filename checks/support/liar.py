@@ -13,7 +13,7 @@ from blackbox.wire import encode_int, encode_list
 from .mocks import MockGuarantors
 
 # A real validator answers these stream kinds for the mock, unless a test replaces them.
-FORWARDED_KINDS = (205, 208, 209, 210, 211, 214, 215, 227, 229, 230, 232, 233, 234, 243)
+FORWARDED_KINDS = (205, 208, 209, 210, 211, 226, 230, 232, 233, 234)
 LISTING_PAGE_LENGTH = 4096
 ONE_WAY_DELAY_SECS = 0.075
 PORT_OFFSET = 100

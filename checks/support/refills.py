@@ -30,8 +30,8 @@ def check_deletion_after_refills(cluster, refill_count):
 
     cluster.sleep_until(expiry_slot + MAX_DELAY_SLOTS)
     sizes = [measure_sections(node) for node in cluster.nodes]
-    wait_until(lambda: max(map(measure_sections, cluster.nodes)) < FILE_BYTES / 3, 40)
-    assert max(sizes) < FILE_BYTES / 3, (
+    wait_until(lambda: max(map(measure_sections, cluster.nodes)) < FILE_BYTES / 6, 40)
+    assert max(sizes) < FILE_BYTES / 6, (
         f"section bytes {MAX_DELAY_SLOTS} slots after the only package expired: {sizes}; "
         f"the wait for its deletion ended {cluster.get_slot() - expiry_slot:.0f} slots after expiry"
     )

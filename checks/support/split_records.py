@@ -53,19 +53,18 @@ def fetch_records(cluster):
 
 
 def split_schedule(cluster, minority_horizon_epochs, majority_horizon_epochs):
-    """Leaves all validators stopped, and validator 0 with an unconfirmed record of its own."""
+    """Leaves all validators stopped, and validator 0 with records that its ledger does not have, as
+    after an upgrade."""
     node, *others = cluster.nodes
     stop_authority(cluster)
     stop_nodes(cluster.nodes)
-    save_disks(others, "backup")
+    save_disks(cluster.nodes, "backup")
     cluster.start_nodes(cluster.nodes)
     sign_records(cluster, minority_horizon_epochs, "lost.records")
+    cluster.sleep_slots(2)
     stop_nodes(cluster.nodes)
-    # A data directory of 5c6e8ca has no such file.
-    (node.data_directory / "state/confirmed-schedule-end").unlink(missing_ok=True)
-    restore_disks(others, "backup")
-    for each in others:
-        each.start()
-    cluster.sleep_slots(10)
+    shutil.copy(node.data_directory / "logs/schedule", node.directory / "backup/logs/schedule")
+    restore_disks(cluster.nodes, "backup")
+    cluster.start_nodes(others)
     sign_records(cluster, majority_horizon_epochs, "first-host.records")
     stop_nodes(others)

@@ -11,8 +11,8 @@ from support import BINARY, REPOSITORY, get_release_binary
 
 SEED = os.environ.get("SEED", "1")
 CI_PROFILE = "disks"
-# `upgrade` runs for each release, and `years-unassisted` has a test among the known issues.
-PROFILE_NAMES = [name for name in PROFILES if name not in ("upgrade", "years-unassisted")]
+# `upgrade` runs for each release.
+PROFILE_NAMES = [name for name in PROFILES if name != "upgrade"]
 RELEASES = (REPOSITORY / "checks/releases.txt").read_text().split()
 
 pytestmark = [pytest.mark.blackbox, pytest.mark.timeout(1800)]
@@ -43,5 +43,7 @@ def test_gateway_with_an_independent_client():
     assert run_python("alt_da.py", BINARY) == 0
 
 
-def test_example_rollup():
-    assert run_python("ledger.py", BINARY.parent, "--seed", SEED) == 0
+@pytest.mark.parametrize("sequencer_count", ["1", "2"])
+def test_example_rollup(sequencer_count):
+    options = ["--seed", SEED, "--sequencers", sequencer_count]
+    assert run_python("ledger.py", BINARY.parent, *options) == 0

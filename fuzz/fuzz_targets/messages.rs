@@ -58,14 +58,6 @@ fn check(data: &[u8]) -> Option<()> {
         }
         18 => _ = decode::<(ReportGuarantee, ShardParts)>(data),
         19 => _ = decode::<EarlyShardHeader>(data)?.get_part_lens(schedule.parameters()),
-        20 => _ = decode::<SealRequest>(data)?.scope.is_within_limit(schedule.parameters()),
-        21 => _ = decode::<Seal>(data)?.bounds.get_statement(schedule.parameters(), 0),
-        22 => {
-            let request: SlotListsRequest = decode(data)?;
-            let lists = request.get_scope().build_lists([FIXTURE.receipt.guarantee()]);
-            assert!(request.select_lists(lists).len() <= request.slots.len());
-        }
-        23 => _ = decode::<SlotList>(data),
         24 => _ = decode::<AddressAnnouncement>(data)?.address?.get_port(),
         25 => _ = decode::<HandoverStatement>(data),
         26 => _ = decode::<HandoverReply>(data),

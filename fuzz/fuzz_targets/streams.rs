@@ -115,12 +115,8 @@ fn build_seeds() -> Vec<Vec<u8>> {
         (&[kind::GET_SEGMENTS], &[&(guarantee.segments_root(), vec![1_u16]).encode()]),
         (&[kind::FIND_GUARANTEES], &[&GuaranteeKey::Package(package.hash()).encode()]),
         (&[kind::LIST_GUARANTEES], &[&list.encode()]),
-        (&[kind::GET_SEAL], &[&(0..8_u32, vec![0_u16], [0_u8; 32]).encode()]),
-        (&[kind::GET_SLOT_LISTS], &[&(vec![0_u16], vec![0_u32, 1]).encode()]),
         (&[kind::CONFIRM_HANDOVER], &[&(group[0], vec![position]).encode()]),
         (&[kind::COPY_SHARDS, kind::CHECK_SHARDS], &[&position.encode()]),
-        (&[kind::CHECK_CERTIFIED], &[&position.encode()]),
-        (&[kind::LIST_MISSING_SHARDS], &[&(0..8_u32).encode()]),
         (&[kind::FINISH_HANDOVER], &[&([0_u8; 32], 0_u32).encode()]),
         (&[kind::GET_FORMER_HOLDERS], &[]),
         (&[kind::CONFIRM_HOLDINGS], &[&(position, position, vec![core], [0_u8; 32]).encode()]),
@@ -135,9 +131,10 @@ fn build_seeds() -> Vec<Vec<u8>> {
         (&[kind::GET_CORE_QUEUE], &[&core.encode()]),
         (&[kind::GET_GUARANTOR_LOAD], &[&[0; 32]]),
         (&[kind::GET_NETWORK_TIME, kind::CHECK_MAY_STOP, kind::GET_CUSTODY_STATUS], &[]),
-        (&[kind::GET_SCHEDULE, kind::GET_PROPOSAL], &[&0_u32.encode()]),
+        (&[kind::GET_SCHEDULE], &[&0_u32.encode()]),
         (&[kind::GET_SCHEDULE_RANGE], &[&(0_u32, 0_u32, u32::MAX).encode()]),
-        (&[kind::OFFER_PROPOSAL], &[&(0_u64, schedule.get_last_record(), [0_u8; 64]).encode()]),
+        // A read of the head, at position zero and without a wait.
+        (&[kind::LEDGER], &[&(6_u8, 0_u32, 0_u64, 0_u16, 0_u8).encode()]),
         (&[kind::OFFER_SCHEDULE], &[&schedule.get_records(0, 1).encode()]),
     ];
     (requests.iter())

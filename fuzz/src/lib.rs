@@ -168,6 +168,7 @@ pub fn build_record(id: u8) -> Record {
         guarantee: bytes.clone(),
     };
     let shard = ShardData {
+        overlap_len: 0,
         index: 1,
         bundle_shard: bytes.clone(),
         segment_shards: bytes.clone(),

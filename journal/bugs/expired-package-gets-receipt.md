@@ -1,6 +1,6 @@
-Status: open
-
 # A package that was reported as expired got a receipt
+
+**Fixed by [the ledger](../ledger.md).** A returned disk assures nothing until a quorum has confirmed its head, which has the package's expiry. The rest of this page describes the seals.
 
 An independent tester found it, with `outcomes/test_expired_package_gets_receipt.py`, also in 5c6e8ca. Two of a package's three holders ran on empty disks, and its builder was told `Expired`. Their old disks returned, and `status` called all six validators complete. After a third validator was refilled, the package got a receipt. Nobody lied.
 

@@ -13,3 +13,5 @@ The black-box `expiry` failed once with seed 9301, and its logs were not kept. T
 **Cost.** One more index lookup for a deletable shard. The disk is freed no earlier.
 
 **Open.** Downtime delays the refusal, as `expired_package_is_refused_after_downtime_of_all_validators` shows, and a validator that has just started refuses nothing until two thirds confirm its time. After an outage of all validators, none can tell the downtime from a [shared clock jump](shared-clock-error-deletes-data.md), so an earlier refusal would also refuse retained data.
+
+**Since the ledger.** Its head alone decides when retention ends, which closes this: see [retention](../retention.md).

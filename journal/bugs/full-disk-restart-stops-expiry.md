@@ -10,4 +10,4 @@ An independent tester of the store found it: `expiry/test_full_disk_restart_stop
 
 **Cost.** A file system that copies on write may refuse the overwrite too. Deletion then needs one run that lasts until a section expires.
 
-**Open.** Every overwrite uses the same block. If a power loss destroys it, the value from before the disk was full returns. Alternating between two blocks was not built. The expected failure is `destroyed_overwrite_on_a_full_disk_keeps_the_previous_value`.
+**A torn overwrite.** Every overwrite used the same block, so a power loss that destroyed it brought back the value from before the disk was full. A spare copy in the unused end of the tail copies is now synced first. A read uses it only if the overwritten value is gone, because 0.3.0 updates only that one. Alternating blocks would have needed a sequence number, which 0.3.0 cannot read. The test is `destroyed_overwrite_on_a_full_disk_keeps_the_previous_value`.

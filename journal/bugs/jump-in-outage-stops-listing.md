@@ -19,3 +19,5 @@ An independent tester of the fixes for clock jumps found it with `listing/test_j
 **Tests.** `package_is_listed_after_a_jump_while_a_third_is_down` fails without the fix. `empty_disk_lists_no_open_slots_without_a_quorum` fails without the first condition, and `validator_that_missed_a_package_during_a_jump_does_not_deny_it_without_a_quorum` without the second.
 
 **Cost and limits.** It adds one reading of the seals per scope of the gap, at about one scope per slot, and repeats it while it shows a difference. `list` still fails with its explicit error if one of the remaining validators starts after the jump, or lacks a report that too few others hold. It also fails again if the outage outlasts a retention period, as the recent slots then expire undecided. The expected failure for a restart is `package_is_listed_after_a_jump_and_a_restart_while_a_third_is_down`.
+
+**Since the ledger.** Its head alone decides when retention ends, which closes this: see [retention](../retention.md).

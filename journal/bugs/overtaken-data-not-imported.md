@@ -11,3 +11,5 @@ Validators keep an expired parent's root and package for one more retention peri
 **Why it was dropped.** A complete fix must keep that evidence by running time too, which changes the store's expiry. Running times also differ between validators, so guarantors, auditors and followers would have no common rule for a valid import. A refusal loses nothing: the builder can read the parent and submit it again.
 
 **Also by the slot.** [`receipt`](overtaken-package-has-no-receipt.md) fails for an overtaken package. [Followers](follower-skips-overtaken-data.md) omit it.
+
+**Since the ledger.** Its head alone decides when retention ends, which closes this: see [retention](../retention.md).

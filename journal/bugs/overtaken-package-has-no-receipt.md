@@ -12,3 +12,5 @@ It is open, and was left by `bugs/overtaken-data-not-copied.md`. Earlier receipt
 - *Assure only what was counted as certified (CE 243).* Those counts also end at expiry, and a jump skips the newest slots uncounted. Refilled disks and successors have none.
 
 A safe fix keeps exclusions by running time and hands them over, which changes the voting rules and `seal_model.rs`. A refusal loses no data.
+
+**Since the ledger.** Its head alone decides when retention ends, which closes this: see [retention](../retention.md).

@@ -25,3 +25,5 @@ No other threshold helps. To three holders of six, an even split looks the same 
 - `reports_of_a_manually_dropped_record_fail_no_read` is the expected failure for an even split, and `certified_reports_of_a_dropped_record_fail_no_read` for a record that five of six held. That report is certified, so the second test requires it in the listing, the follower and the lookup. It used to require its denial, in assertions after the one that fails.
 - `listing/test_repair_with_one_down_stops_listing.py`, from an independent tester of that attempt, showed that it also failed with one validator of the kept side down.
 - A liar that lists the report counts towards that third, also after an automatic repair. No test covers that.
+
+**With the ledger.** Only a record from before the first block, or of a fork, is still dropped. The switch deleted the revalidation with its tests. Ported to `dropped_records.rs`, three of them failed, so it is back. A lookup now omits an invalid guarantee once the ledger has expired its report. If more than a third hold a report without a valid guarantee, the entry stays pending or is certified, and a listing of its slot fails. Followers and listings of later slots now work. By the argument above no rule can decide that report, so `docs/guarantees.md` counts those holders as lying.

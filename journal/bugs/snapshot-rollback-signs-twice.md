@@ -1,6 +1,6 @@
-Status: open
-
 # A rollback of all machines allows a second report
+
+**No fix exists, so `docs/guarantees.md` states it as a limit.**
 
 An independent tester of the known issues found it, with `clocks/test_snapshot_rollback_signs_twice.py`. All disks and clocks went back 20 s, and honest guarantors signed another report for a package that imports by hash.
 

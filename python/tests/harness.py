@@ -128,6 +128,16 @@ class Deployment:
         while self.network.parameters.get_current_slot() < slot:
             await asyncio.sleep(0.1)
 
+    async def wait_for_ledger(self) -> None:
+        command = build_command("status", "--json", network=self.network_path, samples=0)
+        async with asyncio.timeout(60):
+            while True:
+                # The command fails while too few validators have started.
+                output = subprocess.run(command, stdout=subprocess.PIPE, timeout=60).stdout
+                if json.loads(output or "{}").get("is_ledger_halted") is False:
+                    return
+                await asyncio.sleep(0.1)
+
     def submit_with_cli(self, core, data):
         """Returns the CLI's result and the contents of its receipt file."""
         file, receipt = self.directory / "cli.bin", self.directory / "cli.receipt"

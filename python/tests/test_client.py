@@ -27,7 +27,8 @@ async def test_file_round_trip(devnet, client, size):
     guarantees: list[Guarantee] = []
     package = devnet.build_package(size % 2 * 2, data)
     receipt = await client.submit_package(package, on_guarantee=guarantees.append)
-    assert guarantees[-1] == receipt.guarantee
+    # Each guarantor may combine another pair of signatures.
+    assert guarantees[-1].report == receipt.guarantee.report
     assert devnet.verify_with_cli(receipt, data)["package_hash"] == f"0x{package.hash.hex()}"
     assert await client.fetch_file(receipt.guarantee) == data
     assert await client.fetch_file(receipt.guarantee, from_shards=True) == data

@@ -7,7 +7,14 @@ import pickle
 import pytest
 from harness import run_cli, start_cli, start_devnet
 
-from coreguard import Client, Cursor, ExpiredCursorError, InvalidDataError, UnavailableError
+from coreguard import (
+    Client,
+    Cursor,
+    ExpiredCursorError,
+    InvalidDataError,
+    LedgerCursor,
+    UnavailableError,
+)
 
 LISTER_WITH_A_FAST_CLOCK = """
 async def list_core():
@@ -54,6 +61,26 @@ async def test_cursor_passes_between_followers_and_the_cli(devnet, client, tmp_p
         read_hashes(follower, 1), submit_blocks(devnet, client, [1], "live")
     )
     assert hashes == live_hashes
+
+
+async def test_final_order_is_that_of_the_cli_and_its_cursor_resumes(devnet, client):
+    from_slot = devnet.network.parameters.get_current_slot()
+    expected = await submit_blocks(devnet, client, [0, 1, 0], "final")
+    cursor, packages = LedgerCursor.create(devnet.network, [0, 1], from_slot=from_slot), []
+    async with asyncio.timeout(60):
+        while not set(expected) <= {each.guarantee.report.hash for each in packages}:
+            follower = client.follow_ledger(pickle.loads(pickle.dumps(cursor)))
+            packages.append(await anext(follower))
+            cursor = follower.cursor
+    with pytest.raises(InvalidDataError):
+        Cursor.parse(str(cursor))
+
+    options = {"network": devnet.network_path, "core": "0,1", "from_slot": from_slot}
+    with start_cli("follow", "--json", "--final", **options) as process:
+        lines = [json.loads(process.stdout.readline()) for _ in packages]
+    assert [(line["height"], line["index"], line["report_hash"][2:]) for line in lines] == [
+        (each.height, each.index, each.guarantee.report.hash.hex()) for each in packages
+    ]
 
 
 async def test_listing_equals_that_of_the_cli(devnet, client):

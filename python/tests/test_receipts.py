@@ -44,6 +44,8 @@ async def test_receipt_of_a_successor_needs_confirmed_records(tmp_path):
     with deployment.start_nodes([*range(1, 7)]):
         # Validator 6 takes the index of validator 5, and completes each quorum without validator 0.
         with deployment.start_nodes([0]):
+            # The authority defers a replacement until the ledger runs.
+            await deployment.wait_for_ledger()
             state_path.write_text("[[validators]]".join([rollups, *entries[:5], entries[6]]))
             authority = ("network", "authority", "--once", "--ignore-incomplete-successors")
             run_cli(*authority, network=network_path, horizon_epochs=100, **options)

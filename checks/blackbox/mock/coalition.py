@@ -67,7 +67,8 @@ class Coalition:
         # By erasure root, the valid forgeries that were signed before their slot was settled.
         self.timely_forgeries: dict[bytes, Guarantee] = {}
         self.groups: dict[tuple[int, int], dict[int, bytes]] = {}
-        self.seal_lists: dict[tuple[int, bytes], dict[int, bytes]] = {}
+        # By query.
+        self.first_ledger_replies: dict[bytes, bytes] = {}
         # By epoch and ticket.
         self.ticket_ids: dict[bytes, bytes] = {}
         self.tasks: set[asyncio.Task[None]] = set()
@@ -215,7 +216,8 @@ class Coalition:
             [(mock.index, mock), (mock.index, mock)],
             [(mock.index, mock)],
         ]
-        if outsiders:
+        # Without the record of `slot`, they may be its guarantors.
+        if outsiders and group:
             choices.append([(item.index, item) for item in [*members[:1], *outsiders]])
         return self.forge_guarantee(claims, slot, self.rng.choice(choices), INVALID)
 

@@ -1,8 +1,8 @@
-"""False lookups, listings, seals and claims to hold shards."""
+"""False lookups, listings, ledger heads, events and claims to hold shards."""
 
 from dataclasses import replace
 
-from ..wire import Decoder, compute_hash, encode_int, encode_list
+from ..wire import Decoder, encode_int, encode_list
 from .coalition import TRUTH, Coalition, Handler, Request
 from .messages import Guarantee, encode_positions, flip_bit
 
@@ -10,7 +10,11 @@ LISTING_PAGE_LEN = 4096
 SURVEY_PAGE_LEN = 256
 # Far more than the retention window.
 FAR_SLOTS = 10_000_000
-INVENTED_SLOT_COUNT = 30
+READ_TAG = b"\6"
+# In a CE 226 read, the query follows the tag, the head's position and the wait.
+QUERY_OFFSET = 15
+# In a header, `closed_end` and then `retained_start`.
+CLOSED_END_OFFSET = 88
 
 
 def repeat_key(coalition: Coalition, original: Guarantee) -> Guarantee | None:
@@ -115,59 +119,25 @@ async def answer_holdings(request: Request) -> None:
     )
 
 
-def invent_slot_lists(request: Request, slots: range, cores: list[int]) -> dict[int, bytes]:
-    """All mocks invent the same reports, and omit the real ones."""
-    coalition = request.coalition
-    slots = range(slots.start, min(slots.stop, coalition.get_slot()))[:INVENTED_SLOT_COUNT]
-    forgeries = find_forgeries(coalition, slots, cores)
-    slot_lists = {}
-    for slot in slots:
-        hashes = [item.report_hash for item in forgeries if item.claims.anchor_slot == slot]
-        invented = encode_list(sorted([*hashes, compute_hash(encode_int(slot, 4))]))
-        parts = [invented, b"\0"] if request.variant == "invented reports" else [b"\0", invented]
-        slot_lists[slot] = b"".join(parts)
-    return slot_lists
-
-
-async def answer_seal(request: Request) -> None:
-    message = await request.stream.read_message()
-    decoder, coalition = Decoder(message), request.coalition
-    slots = range(decoder.read_int(4), decoder.read_int(4))
-    cores = decoder.read_list(lambda: decoder.read_int(2))
-    cache_key, slot = (request.mock.index, message[8 : decoder.offset]), coalition.get_slot()
-    ends, slot_lists = [slot] * 3, {}
-    match request.choose_variant(
-        *["all excluded", "far future", "nothing sealed", "invented reports", "invented unsure"],
-        TRUTH,
-    ):
+async def answer_ledger_read(request: Request) -> None:
+    """Mocks take no part in the rounds."""
+    message, coalition = await request.stream.read_message(), request.coalition
+    if message[:1] != READ_TAG:
+        return
+    [reply] = await coalition.ask_validators(226, [message])
+    first_reply = coalition.first_ledger_replies.setdefault(message[QUERY_OFFSET:], reply)
+    variants = ["earlier head", "far future", "flipped bit", "flipped bit in the proof", TRUTH]
+    match request.choose_variant(*variants):
+        case "earlier head":
+            reply = first_reply
         case "far future":
-            ends = [slot + FAR_SLOTS] * 3
-        case "nothing sealed":
-            ends = [0] * 3
-        case "invented reports" | "invented unsure":
-            slot_lists = invent_slot_lists(request, slots, cores)
-        case "truth":
-            coalition.seal_lists.pop(cache_key, None)
-            return await request.forward_request(message)
-    coalition.seal_lists[cache_key] = slot_lists
-    digests = encode_list(
-        [encode_int(key, 4) + compute_hash(item) for key, item in slot_lists.items()]
-    )
-    option = b"\0" if compute_hash(digests) == decoder.read_hash() else b"\1" + digests
-    request.send_reply(b"".join(encode_int(end, 4) for end in ends) + option)
-
-
-async def answer_slot_lists(request: Request) -> None:
-    message = await request.stream.read_message()
-    decoder, coalition = Decoder(message), request.coalition
-    decoder.read_list(lambda: decoder.read_int(2))
-    slot_lists = coalition.seal_lists.get((request.mock.index, message[: decoder.offset]))
-    slots = decoder.read_list(lambda: decoder.read_int(4))
-    if request.choose_variant(*["as sealed"] * 3, "not as sealed") == "not as sealed":
-        return request.send_reply(encode_list([coalition.rng.randbytes(32)]) + b"\0")
-    if slot_lists is None:
-        return await request.forward_request(message)
-    request.send_reply(b"".join(slot_lists.get(slot, b"") for slot in slots))
+            ends = 2 * encode_int(coalition.get_slot() + FAR_SLOTS, 4)
+            reply = reply[:CLOSED_END_OFFSET] + ends + reply[CLOSED_END_OFFSET + len(ends) :]
+        case "flipped bit":
+            reply = flip_bit(reply, coalition.rng)
+        case "flipped bit in the proof":
+            reply = reply[:-128] + flip_bit(reply[-128:], coalition.rng)
+    request.send_reply(reply)
 
 
 async def answer_report(request: Request) -> None:
@@ -190,9 +160,8 @@ HANDLERS: dict[int, Handler] = {
     136: answer_report,
     205: answer_lookup,
     208: answer_listing,
-    214: answer_seal,
-    215: answer_slot_lists,
     225: answer_survey,
+    226: answer_ledger_read,
     232: answer_holdings,
     247: answer_package,
     251: answer_holdings,

@@ -136,7 +136,7 @@ def check_listings(trace: Trace, verdict: Verdict) -> None:
 
 def check_followers(trace: Trace, verdict: Verdict, is_live: bool) -> None:
     expected_roots = {work.segments_root for work in trace.works if work.result}
-    expected_roots |= {root for root, is_certified in trace.gateway_roots.items() if is_certified}
+    expected_roots |= trace.gateway_roots
     for index, follower in enumerate(trace.followers):
         counts: Counter[str] = Counter()
         for run in follower.runs:

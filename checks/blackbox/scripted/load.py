@@ -137,7 +137,7 @@ class Load:
         ]
         run_concurrently(tasks, 24)
         roots = {work.segments_root for work in works}
-        roots |= {root for root, is_certified in trace.gateway_roots.items() if is_certified}
+        roots |= trace.gateway_roots
         poll_until(
             lambda: all(roots <= follower.find_printed_roots() for follower in followers),
             RECOVERY_TIMEOUT_SECS,

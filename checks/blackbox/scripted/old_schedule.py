@@ -44,6 +44,7 @@ class OldSchedule:
         while decoder.offset < len(decoder.data):
             self.end_epoch = decoder.read_int(4) + decoder.read_int(4)
             decoder.read_bytes(32 + 1 + 64 + 3)
+        self.predecessor_keys: dict[Node, str] = {}
         self.handovers: list[SignedRecord] = []
         self.receipts: list[OldReceipt] = []
 
@@ -58,7 +59,9 @@ class OldSchedule:
         for number in range(1, RECORD_COUNT + 1):
             validators = list(self.roster["validators"])
             if node := final_nodes.get(number):
-                validators[successors.index(node)] = {**node.keys, "address": node.address}
+                index = successors.index(node)
+                self.predecessor_keys[node] = validators[index]["ed25519"]
+                validators[index] = {**node.keys, "address": node.address}
             elif number % RECORDS_PER_REPLACEMENT == 0 and number < min(final_nodes):
                 index = self.rng.randrange(len(validators) - KEPT_COUNT)
                 self.keys[index] = self.generate_key()

@@ -36,7 +36,7 @@ from .slips import make_mistakes
 from .trace import Trace
 from .turnover import replace_validators
 from .withheld import withhold_guarantees
-from .years import set_clocks_back, skip_years, skip_years_unassisted
+from .years import set_clocks_back, skip_years
 
 SCRIPTS = {
     "stalls": stall_quorum,
@@ -67,7 +67,6 @@ SEQUENCES = {
     "liars-lottery": lie_about_tickets,
     "liars-expiry": withhold_guarantees,
     "years": skip_years,
-    "years-unassisted": skip_years_unassisted,
     "quotas": exceed_quotas,
     "links": degrade_links,
     "links-relays": degrade_links,
@@ -81,7 +80,6 @@ PREPARATIONS = {
     "clock-steps": preload_faketime,
     "overload": restrict_cpus,
     "years": set_clocks_back,
-    "years-unassisted": set_clocks_back,
     "quotas": authorize_builders,
     "links": move_listen_ports,
     "links-relays": move_listen_ports,
@@ -105,7 +103,7 @@ def run_scripted_profile(cluster: Cluster, seed: int) -> tuple[Verdict, str]:
     finally:
         cluster.close()
         remove_faketime_files(cluster)
-        (cluster.directory / "trace.json").write_text(json.dumps(asdict(trace)))
+        (cluster.directory / "trace.json").write_text(json.dumps(asdict(trace), default=sorted))
     works = trace.works
     summary = (
         f"  {cluster.get_time():.0f} slots; {sum(bool(work.receipt) for work in works)} of "

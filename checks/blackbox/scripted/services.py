@@ -9,10 +9,11 @@ from typing import Any
 
 from ..cluster import BASE_PORT, COMMAND_TIMEOUT_SECS, Cluster
 from ..history import Call, Content
-from ..merkle import split_segments
 from ..wire import format_hex
-from .builders import compute_root
 from .trace import Fetch, FollowerOutput, Trace
+
+# From docs/gateway.md.
+COMMITMENT_ROOT_RANGE = slice(17, 49)
 
 
 class CursorFollower:
@@ -94,8 +95,9 @@ class Gateways:
         content = Content(rng.getrandbits(64), rng.randint(16, 300_000))
         data = content.generate_bytes()
         status, commitment = self.send_request(self.writer, "/put", data)
-        self.trace.gateway_roots[compute_root(split_segments(data))] = status == 200
         if status == 200:
+            # The package may have other inputs too, such as that of a put that has timed out.
+            self.trace.gateway_roots.add(format_hex(commitment[COMMITMENT_ROOT_RANGE]))
             self.commitments.append((commitment, content))
             self.get_input(commitment, content)
 
@@ -105,7 +107,7 @@ class Gateways:
         log = "" if status == 200 else f"{status} {body!r}"
         call = Call([path], start, self.cluster.get_time(), status == 200, None, log)
         is_exact = status != 200 or body == content.generate_bytes()
-        self.trace.fetches.append(Fetch(call, is_exact, status == 404, purpose))
+        self.trace.fetches.append(Fetch(call, is_exact, status in (404, 418), purpose))
 
     def get_random_input(self, rng: random.Random) -> None:
         if self.commitments:

@@ -79,8 +79,8 @@ class Trace:
     listings: list[tuple[int, Call]] = field(default_factory=list)
     followers: list[FollowerOutput] = field(default_factory=list)
     observations: list[Observation] = field(default_factory=list)
-    # The segments root of each input of the gateway, and whether the put succeeded.
-    gateway_roots: dict[str, bool] = field(default_factory=dict)
+    # The segments root in the commitment of each put.
+    gateway_roots: set[str] = field(default_factory=set)
     # After the last fault: `receipt` for each package that a builder abandoned.
     receipt_requests: dict[str, Call] = field(default_factory=dict)
     # By report hash.

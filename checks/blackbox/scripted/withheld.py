@@ -16,7 +16,7 @@ MAX_WORK_SECS = 40
 
 
 def withhold_guarantees(load: Load) -> None:
-    """The mocks are a third, so each quorum of exclusions or assurances needs one of them.
+    """The mocks do not vote, so they are as many as leave the ledger a quorum.
     A package may stay undecided, but none may be certified once its builder was told `Expired`."""
     cluster, builders, history = load.cluster, load.builders, load.cluster.history
     verifier = Verifier(load.profile, history.network_id, history.network_json)

@@ -1,5 +1,6 @@
 """A network that was created three years ago, and has replaced its validators hundreds of times."""
 
+import shutil
 import signal
 import time
 from functools import partial
@@ -22,7 +23,7 @@ SYNC_TIMEOUT_SECS = 60
 VERIFIER_COUNT = 8
 # The retired keys agree that a year has passed, that no record exists and that nothing is stored.
 UNANIMOUS_VARIANTS = {205: "denial", 208: "empty", 209: "a year ahead", 210: "no records"}
-UNANIMOUS_VARIANTS |= {214: "far future", 233: "no records", 234: "a year ahead"}
+UNANIMOUS_VARIANTS |= {226: "far future", 233: "no records", 234: "a year ahead"}
 
 
 def set_clocks_back(cluster: Cluster) -> None:
@@ -35,12 +36,7 @@ def set_clocks_back(cluster: Cluster) -> None:
         node.command_prefix = cluster.command_prefix
 
 
-def skip_years_unassisted(load: Load) -> None:
-    """No operator supplies `--records` or a bootstrap peer. This is an expected failure."""
-    skip_years(load, has_operator=False)
-
-
-def skip_years(load: Load, has_operator: bool = True) -> None:
+def skip_years(load: Load) -> None:
     """Obtains real receipts, and then starts today's validators. One has its disk of then."""
     cluster, rng = load.cluster, load.create_rng()
     past_builders = Builders(cluster, Trace(), load.builders.files)
@@ -61,14 +57,19 @@ def skip_years(load: Load, has_operator: bool = True) -> None:
     cluster.authority_key_file = AUTHORITY_KEY_FILE
     cluster.final_nodes = successors + cluster.nodes[-KEPT_COUNT:]
     cluster.write_desired_state(cluster.final_nodes)
-    # No validator has seen these records, and too few of network.json are left to accept an offer.
-    kept_node = cluster.final_nodes[-1]
-    kept_node.options = ["--records", f"{AUTHORITY_KEY_FILE}.records"] if has_operator else []
+    # On an empty disk, a successor would wait for the head of a predecessor that has never run.
+    for node, key in schedule.predecessor_keys.items():
+        with (node.directory / "config.toml").open("a") as config_file:
+            config_file.write(f'lost_predecessor = "{key}"\n')
+    # No block has these records, so the ledger starts after them, as it does after an upgrade.
+    for node in cluster.final_nodes:
+        shutil.rmtree(node.data_directory / "ledger", ignore_errors=True)
+        node.options = ["--records", f"{AUTHORITY_KEY_FILE}.records"]
     start_nodes(cluster.final_nodes)
-    kept_node.options = []
+    for node in cluster.final_nodes:
+        node.options = []
     cluster.start_authority()
-    if not wait_until_complete(load, "after years of records") and not has_operator:
-        return
+    wait_until_complete(load, "after years of records")
     check_old_receipts(load, receipts + schedule.receipts)
     for work in works:
         past_builders.fetch_by_receipt(work, "")
@@ -77,13 +78,11 @@ def skip_years(load: Load, has_operator: bool = True) -> None:
             "years: an expired package is not served", not call.is_success, describe_call(call)
         )
     load.run_script(
-        lambda _: wipe_validators_beside_retired_keys(
-            load, receipts + schedule.receipts, has_operator
-        )
+        lambda _: wipe_validators_beside_retired_keys(load, receipts + schedule.receipts)
     )
 
 
-def wait_until_complete(load: Load, condition: str) -> bool:
+def wait_until_complete(load: Load, condition: str) -> None:
     def is_complete() -> bool:
         is_up = all(map(is_ready, load.cluster.final_nodes))
         return is_up and load.get_status().get("incomplete_validators") == []
@@ -96,7 +95,6 @@ def wait_until_complete(load: Load, condition: str) -> bool:
         load.get_status(),
     )
     load.record_observation(f"liveness: all are complete {condition}", is_satisfied, evidence)
-    return is_satisfied
 
 
 def check_old_receipts(load: Load, receipts: list[OldReceipt]) -> None:
@@ -126,13 +124,10 @@ def add_bootstrap_peer(cluster: Cluster) -> None:
         config_file.write(f'bootstrap_peers = ["{peer}"]\n')
 
 
-def wipe_validators_beside_retired_keys(
-    load: Load, receipts: list[OldReceipt], has_operator: bool
-) -> None:
+def wipe_validators_beside_retired_keys(load: Load, receipts: list[OldReceipt]) -> None:
     """Mocks hold all but one of the keys in network.json, which every new client asks first."""
     cluster, roster = load.cluster, load.cluster.final_nodes
-    if has_operator:
-        add_bootstrap_peer(cluster)
+    add_bootstrap_peer(cluster)
     load.check_progress("after years of records")
     indices = {node: index for index, node in enumerate(cluster.nodes[:-KEPT_COUNT])}
     run_retired_keys = partial(run_mocks, cluster, load.trace, indices, roster)

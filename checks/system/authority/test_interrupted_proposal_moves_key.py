@@ -1,5 +1,5 @@
-"""The authority cannot write its records file, so its proposal of a new key at index 1 stays
-unsigned. The operator corrects the desired state to index 2, and repairs the file. No key may be
+"""The authority cannot write its records file, so its record with a new key at index 1 is never
+offered. The operator corrects the desired state to index 2, and repairs the file. No key may be
 at two indices in the signed records. In the control the correction uses another key.
 """
 

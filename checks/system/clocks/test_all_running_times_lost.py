@@ -1,7 +1,8 @@
-"""After a shared clock jump, all six validators restart without `state/running-time`. None may
-delete the overtaken package. In the control they keep the file.
+"""After a shared clock jump, all six validators restart without their ledgers. None may
+delete the overtaken package. In the control they keep them.
 """
 
+import shutil
 import time
 
 from support import IS_CONTROL
@@ -15,7 +16,7 @@ def test_all_running_times_lost(cluster):
     for node in nodes:
         node.stop()
         if not IS_CONTROL:
-            (node.data_directory / "state/running-time").unlink()
+            shutil.rmtree(node.data_directory / "ledger")
     cluster.start_nodes(nodes)
     time.sleep(25)
     numbers = [node.number for node in nodes if list_unserved(cluster, node, reports)]

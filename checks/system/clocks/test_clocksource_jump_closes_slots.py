@@ -9,7 +9,8 @@ from support.shard_probe import list_unserved
 
 RETENTION_SLOTS = 403_200
 JUMP_SLOTS = RETENTION_SLOTS // 2 if IS_CONTROL else RETENTION_SLOTS + 80
-MAX_JUMP_COUNT = 8
+# A validator's periodic work ends after a jump only if its requests outlast it, which is a race.
+JUMP_COUNT = 8
 
 
 def build_clocksource_environment(**variables):
@@ -19,15 +20,7 @@ def build_clocksource_environment(**variables):
     return environment | {"FAKETIME_DONT_FAKE_MONOTONIC": "0", "FAKETIME_NO_CACHE": "1"}
 
 
-def read_closed_end(node):
-    return int.from_bytes(
-        (node.data_directory / "state/closed-slots").read_bytes()[20:24], "little"
-    )
-
-
-def stop_after_jump(cluster):
-    """Returns a stopped validator that ran a round after its jump, or None. The others run."""
-    nodes = cluster.nodes[:2]
+def stop_after_jump(cluster, nodes):
     require(
         wait_until(lambda: all(map(Node.is_whole, cluster.nodes)), 200), "validators are incomplete"
     )
@@ -35,22 +28,21 @@ def stop_after_jump(cluster):
         node.set_clock_offset(JUMP_SLOTS // 2)
     cluster.sleep_slots(12)
     for node in nodes:
+        slot = node.get_metric("slot")
+        require(slot and slot > cluster.get_slot() + JUMP_SLOTS - 20, f"no jump: slot {slot}")
         node.stop()
         node.set_clock_offset(0)
-    affected = (node for node in nodes if IS_CONTROL or read_closed_end(node) > cluster.get_slot())
-    stopped = next(affected, None)
-    cluster.start_nodes([node for node in nodes if node is not stopped])
-    return stopped
 
 
 def test_clocksource_jump_closes_slots(cluster):
     cluster.build_clock_environment = build_clocksource_environment
     cluster.start(slot_ms=500, age_secs=201_500, horizon_epochs=720, has_fake_clocks=True)
-    node = next(filter(None, (stop_after_jump(cluster) for _ in range(MAX_JUMP_COUNT))), None)
-    print(f"slot {cluster.get_slot():.0f}, closed end {node and read_closed_end(node)}")
-    if not node:
-        print(f"no slot was closed early in {MAX_JUMP_COUNT} jumps")
-        return
+    node, other_node = nodes = cluster.nodes[:2]
+    for _ in range(JUMP_COUNT - 1):
+        stop_after_jump(cluster, nodes)
+        cluster.start_nodes(nodes)
+    stop_after_jump(cluster, nodes)
+    cluster.start_nodes([other_node])
     path = cluster.create_file(10_000)
     cluster.sleep_until(cluster.submit_file(path).fields["anchor_slot"] + 90)
     cluster.start_nodes([node])

@@ -1,7 +1,8 @@
-"""After a shared clock jump, all six validators restart without `state/running-time` and
+"""After a shared clock jump, all six validators restart without their ledgers and
 `state/time-floor`. None may delete the overtaken package. In the control they keep the floor.
 """
 
+import shutil
 import time
 
 from support import IS_CONTROL
@@ -14,7 +15,7 @@ def test_lost_floors_taken_for_upgrade(cluster):
     nodes, reports = cluster.nodes, [cluster.read_report(path)]
     for node in nodes:
         node.stop()
-        (node.data_directory / "state/running-time").unlink()
+        shutil.rmtree(node.data_directory / "ledger")
         if not IS_CONTROL:
             (node.data_directory / "state/time-floor").unlink()
     cluster.start_nodes(nodes)

@@ -1,8 +1,9 @@
-"""After a shared clock jump all validators stop, and two lose `state/running-time`. Two others
+"""After a shared clock jump all validators stop, and two lose their ledgers. Two others
 return later than the rest. A validator then deletes the overtaken package, and calls itself
 whole. In the control all six return together.
 """
 
+import shutil
 import time
 
 from support import IS_CONTROL, require, wait_until
@@ -16,7 +17,7 @@ def test_lost_running_time_taken_for_upgrade(cluster):
     for node in nodes:
         node.stop()
     for node in nodes[:2]:
-        (node.data_directory / "state/running-time").unlink()
+        shutil.rmtree(node.data_directory / "ledger")
     late_nodes = [] if IS_CONTROL else nodes[4:]
     for node in nodes:
         if node not in late_nodes:

@@ -1,8 +1,9 @@
-"""After a shared clock jump, four of six validators restart without `state/running-time`. The other
-two keep running, and their times show the jump. No validator may delete the overtaken package.
-In the control the four keep the file.
+"""After a shared clock jump, four of six validators restart without their ledgers. The other
+two keep running, and their ledgers show the jump. No validator may delete the overtaken package.
+In the control the four keep them.
 """
 
+import shutil
 import time
 
 from support import IS_CONTROL
@@ -16,7 +17,7 @@ def test_lost_running_times_outvote_jump(cluster):
     for node in nodes[:4]:
         node.stop()
         if not IS_CONTROL:
-            (node.data_directory / "state/running-time").unlink()
+            shutil.rmtree(node.data_directory / "ledger")
     cluster.start_nodes(nodes[:4])
     time.sleep(25)
     numbers = [node.number for node in nodes if list_unserved(cluster, node, reports)]

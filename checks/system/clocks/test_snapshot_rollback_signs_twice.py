@@ -1,8 +1,7 @@
-"""All validators are rolled back to snapshots, disks and clocks alike, so that slots repeat.
+"""The disks of all validators are rolled back to snapshots, while their clocks continue.
 
 In each history, two colluders certify another segments root for one parent, and honest guarantors
-of another core get the same child. They must not sign two reports of it. In the control, only the
-disks are rolled back.
+of another core get the same child. They must not sign two reports of it.
 """
 
 import asyncio
@@ -11,7 +10,7 @@ import signal
 
 import coreguard_7ca1b54f as old_client
 
-from support import IS_CONTROL, require
+from support import require
 from support.mocks import MockGuarantors
 
 SUBMISSION = """
@@ -29,44 +28,35 @@ asyncio.run(main())
 """
 
 
-async def submit_child(cluster, colluders, slot, export, clock_offset_secs):
+async def submit_child(cluster, colluders, slot, export):
     async with MockGuarantors(cluster, colluders) as mocks:
         await asyncio.to_thread(cluster.start_nodes, mocks.real_nodes)
-        await asyncio.to_thread(cluster.sleep_until, slot - clock_offset_secs + 0.5)
+        await asyncio.to_thread(cluster.sleep_until, slot + 0.5)
         key = old_client.load_key(cluster.directory / "builder-0.key")
         parent = old_client.build_package(mocks.network, key, 0, b"parent", anchor_slot=slot)
         await mocks.distribute_guarantee(
             mocks.sign_guarantee(parent, old_client.Refinement(b"", 1, [export]))
         )
         await asyncio.sleep(3)
-        return await asyncio.to_thread(
-            cluster.run_python,
-            SUBMISSION,
-            parent.hash.hex(),
-            slot + 2,
-            clock_offset_secs=clock_offset_secs,
-        )
+        return await asyncio.to_thread(cluster.run_python, SUBMISSION, parent.hash.hex(), slot + 2)
 
 
 def test_snapshot_rollback_signs_twice(cluster):
-    cluster.start(validator_count=9, has_fake_clocks=True)
+    cluster.start(validator_count=9)
     slot = cluster.get_next_rotation(10)
     colluders = cluster.get_guarantors(0, slot)[:2]
     honest_nodes = [node for node in cluster.nodes if node not in colluders]
     for node in cluster.nodes:
         node.stop(signal.SIGTERM)
         shutil.copytree(node.data_directory, node.directory / "snapshot")
-    snapshot_slot = cluster.get_slot()
-    first = asyncio.run(submit_child(cluster, colluders, slot, b"first", 0)).fields
+    first = asyncio.run(submit_child(cluster, colluders, slot, b"first")).fields
     print("before:", first)
 
-    clock_offset_secs = 0 if IS_CONTROL else -int(cluster.get_slot() - snapshot_slot)
     for node in honest_nodes:
         node.stop()
-        node.set_clock_offset(clock_offset_secs)
         shutil.rmtree(node.data_directory)
         (node.directory / "snapshot").rename(node.data_directory)
-    result = asyncio.run(submit_child(cluster, colluders, slot, b"second", clock_offset_secs))
+    result = asyncio.run(submit_child(cluster, colluders, slot, b"second"))
     if result.status != 0:
         print(f"the second submission got no guarantee: {result.last_error}")
         return

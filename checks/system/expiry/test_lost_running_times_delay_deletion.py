@@ -1,8 +1,9 @@
-"""With correct clocks, four of six validators restart without `state/running-time` just before a
+"""With correct clocks, four of six validators restart without `ledger/` just before a
 package expires. They must still delete it on time. In the control, three do.
 """
 
 from support import IS_CONTROL
+from support.disks import remove_ledger
 from support.shard_probe import list_unserved
 
 
@@ -14,7 +15,7 @@ def test_lost_running_times_delay_deletion(cluster):
     cluster.sleep_until(end_slot - 10)
     for node in nodes:
         node.stop()
-        (node.data_directory / "state/running-time").unlink()
+        remove_ledger(node)
     cluster.start_nodes(nodes)
     cluster.sleep_until(end_slot + 70)
     numbers = [node.number for node in cluster.nodes if not list_unserved(cluster, node, reports)]

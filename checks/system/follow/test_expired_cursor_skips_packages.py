@@ -1,6 +1,6 @@
 """A follower is stopped until its next packages are deleted, and four of six validators restart
-without `state/running-time`. The resumed follower must fail or wait, and not skip those
-packages. In the control the validators keep that file.
+without `ledger/`. The resumed follower must fail or wait, and not skip those
+packages. In the control the validators keep it.
 
 With `is_upgrade` no file is lost, and all validators are upgraded at once from 5c6e8ca. Its control
 resumes the follower 30 slots after the upgrade.
@@ -11,6 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from support import BINARY, IS_CONTROL, get_release_binary, require
+from support.disks import remove_ledger
 
 FOLLOW_ARGUMENTS = ["follow", "--core", 0, "--cursor", "cursor"]
 PYTHON_FOLLOWER = """
@@ -46,7 +47,7 @@ def test_expired_cursor_skips_packages(cluster, is_upgrade):
         node.stop()
     if not is_upgrade and not IS_CONTROL:
         for node in cluster.nodes[:4]:
-            (node.data_directory / "state/running-time").unlink()
+            remove_ledger(node)
     cluster.binary = BINARY
     for node in cluster.nodes:
         node.start()

@@ -1,18 +1,21 @@
 """A follower stops while certified packages wait in its cursor for their quorum. Followers resume
-from that cursor 35 slots before the packages expire. During their first polls, all validators
-are killed, and restart after that expiry. Each follower must then have printed the packages or
-fail. The followers start in turn, so that the outage interrupts each at another request. In the
-control the validators are killed before the followers start.
+from that cursor 35 slots before the packages expire. During their first polls, they are paused
+until that expiry, so their requests fail. Each follower must then have printed the packages or
+fail. The followers start in turn, so that the pause interrupts each at another request. In the
+control they are not paused.
 """
 
+import dataclasses
 import json
 import signal
 import time
 
 from coreguard_7ca1b54f import Cursor
+from coreguard_7ca1b54f.report import Position
 
-from support import BINARY, IS_CONTROL, require
+from support import BINARY, IS_CONTROL
 from support.delay_proxies import DelayProxies
+from support.resumed_followers import wait_for_expiry
 
 RETENTION_SLOTS = 80
 WINDOW_SLOTS = 8
@@ -39,25 +42,11 @@ def read_hashes(log_path):
     return [json.loads(line)["package_hash"] for line in lines if '"package_hash"' in line]
 
 
-def create_waiting_cursor(cluster):
-    """Pauses the validators while followers count holders, and returns the cursor of one of those."""
-    followers = start_followers(cluster, "first", "", 0.12)
-
-    def find_cursor():
-        texts = [text for *_, path in followers for text in path.read_text().split()[-1:]]
-        return next((text for text in texts if Cursor.parse(text).undecided), None)
-
-    for node in cluster.nodes:
-        node.process.send_signal(signal.SIGSTOP)
-    time.sleep(13)
-    for process, *_ in followers:
-        process.terminate()
-    for process, *_ in followers:
-        process.wait(30)
-    for node in cluster.nodes:
-        node.process.send_signal(signal.SIGCONT)
-    require(cursor := find_cursor(), "no follower has saved a waiting package")
-    return cursor
+def create_waiting_cursor(cluster, fields):
+    """Returns the cursor of a follower that has passed the package of `fields`."""
+    position = Position(fields["anchor_slot"], bytes.fromhex(fields["report_hash"][2:]))
+    cursor = Cursor.create(cluster.load_network(), [0], from_slot=position.anchor_slot + 20)
+    return str(dataclasses.replace(cursor, has_advanced=True, undecided={position}))
 
 
 def test_failed_lookup_skips_waiting_package(cluster):
@@ -69,21 +58,17 @@ def test_failed_lookup_skips_waiting_package(cluster):
     expiry_slot = fields["anchor_slot"] + WINDOW_SLOTS + RETENTION_SLOTS
     cluster.sleep_until(fields["anchor_slot"] + 35)
     proxies.delay_secs = {node.port: DELAY_SECS for node in cluster.nodes}
-    cursor = create_waiting_cursor(cluster)
+    cursor = create_waiting_cursor(cluster, fields)
     cluster.sleep_until(expiry_slot - 32)
-    require(cluster.get_slot() < expiry_slot - 28, "the first followers took too long")
 
-    def stop_validators():
-        for node in cluster.nodes:
-            node.stop()
-
-    if IS_CONTROL:
-        stop_validators()
     followers = start_followers(cluster, "second", cursor, 0.1)
-    stop_validators()
+    for process, _, _ in [] if IS_CONTROL else followers:
+        process.send_signal(signal.SIGSTOP)
     cluster.sleep_until(expiry_slot + 1)
     proxies.delay_secs = {}
-    cluster.start_nodes(cluster.nodes)
+    wait_for_expiry(cluster, fields["anchor_slot"])
+    for process, _, _ in followers:
+        process.send_signal(signal.SIGCONT)
     cluster.sleep_slots(2)
     later_hash = cluster.submit_file(cluster.create_file(1_000)).fields["package_hash"]
     cluster.sleep_slots(8)

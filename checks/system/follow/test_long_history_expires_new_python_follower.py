@@ -1,15 +1,12 @@
 """A new Python follower raises `ExpiredCursorError` before its first package, without a fault."""
 
-import os
-import time
-from concurrent.futures import ThreadPoolExecutor
+import asyncio
 
-from support import BASE_PORT, IS_CONTROL, require, send_http_request
+from support import IS_CONTROL, require
+from support.small_packages import submit_packages
 
-GATEWAY_PORT = BASE_PORT + 190
 RETENTION_SLOTS = 700
-WRITER_COUNT = 1 if IS_CONTROL else 4
-PUT_INTERVAL_SECS = 1 if IS_CONTROL else 0
+PACKAGE_COUNT = 70 if IS_CONTROL else 2_800
 FOLLOWER_COUNT = 3
 FOLLOWER_SOURCE = """
 import asyncio, json, time
@@ -30,18 +27,10 @@ asyncio.run(fetch_first_package())
 
 def test_long_history_expires_new_python_follower(cluster):
     cluster.start(slot_ms=100, retention_slots=RETENTION_SLOTS)
-    cluster.start_gateway(GATEWAY_PORT, "--key", "builder-0.key", "--core", "0,1")
-    end_slot = cluster.get_slot() + RETENTION_SLOTS + 20
-
-    def put_inputs(_):
-        put_count = 0
-        while cluster.get_slot() < end_slot:
-            put_count += send_http_request(GATEWAY_PORT, "/put", os.urandom(100))[0] == 200
-            time.sleep(PUT_INTERVAL_SECS)
-        return put_count
-
-    with ThreadPoolExecutor(WRITER_COUNT) as executor:
-        package_count = sum(executor.map(put_inputs, range(WRITER_COUNT)))
+    start_slot = cluster.get_slot()
+    asyncio.run(submit_packages(cluster, PACKAGE_COUNT))
+    cluster.sleep_until(start_slot + RETENTION_SLOTS + 20)
+    package_count = int(PACKAGE_COUNT * RETENTION_SLOTS / (cluster.get_slot() - start_slot))
     require(IS_CONTROL or package_count > 1_500, f"package_count is only {package_count}")
 
     results = [cluster.run_python(FOLLOWER_SOURCE).fields for _ in range(FOLLOWER_COUNT)]

@@ -1,30 +1,21 @@
 """With a third of the validators down, `follow` stops after about 4,096 packages of closed slots."""
 
+import asyncio
 import json
-import os
 import time
-from concurrent.futures import ThreadPoolExecutor
 
-from support import BASE_PORT, BINARY, IS_CONTROL, require, send_http_request, wait_until
+from support import BINARY, IS_CONTROL, require, wait_until
+from support.small_packages import submit_packages
 
-GATEWAY_PORT = BASE_PORT + 190
 # The follower checks its limit every 256 slots, in which two cores admit about 1,024 packages.
 PACKAGE_COUNT = 5_400
 STOPPED_COUNT = 1 if IS_CONTROL else 2
 TIMEOUT_SECS = 60
 
 
-def put_input(_):
-    """Returns whether an input is certified. A busy host can miss these short slots."""
-    data = os.urandom(50)
-    return any(send_http_request(GATEWAY_PORT, "/put", data, 100)[0] == 200 for _ in range(3))
-
-
 def test_long_history_stalls_follower_in_outage(cluster):
     cluster.start(slot_ms=100, epoch_slots=200, rotation_slots=20)
-    cluster.start_gateway(GATEWAY_PORT, "--key", "builder-0.key", "--core", "0,1")
-    with ThreadPoolExecutor(10) as pool:
-        require(all(pool.map(put_input, range(PACKAGE_COUNT))), "a put failed three times")
+    asyncio.run(submit_packages(cluster, PACKAGE_COUNT))
     # All slots close before the outage.
     time.sleep(15)
     packages = [

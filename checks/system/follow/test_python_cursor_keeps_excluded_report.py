@@ -1,4 +1,4 @@
-"""A Python cursor expires with a report that a quorum has excluded, although it missed nothing."""
+"""A Python cursor expires with a report that the ledger has excluded, although it missed nothing."""
 
 import asyncio
 import signal
@@ -7,7 +7,7 @@ from contextlib import suppress
 import coreguard
 import coreguard_7ca1b54f as old_client
 
-from support import IS_CONTROL, require
+from support import IS_CONTROL, require, require_within
 from support.mocks import MockGuarantors
 
 RETENTION_SLOTS = 120
@@ -37,11 +37,12 @@ async def distribute_without_shards(cluster, signers, slot):
     return package
 
 
-async def wait_for_exclusion(cluster, package):
-    async with old_client.Client(cluster.load_network()) as client:
-        with suppress(old_client.ExpiredError):
-            await client.submit_package(package, timeout_secs=20)
-            require(False, "the package was certified")
+def wait_for_exclusion(cluster, package):
+    def is_excluded():
+        listed = cluster.run_client("list", "--core", 0).fields["packages"]
+        return all(each["package_hash"] != f"0x{package.hash.hex()}" for each in listed)
+
+    require_within(is_excluded, 20, "the report is excluded")
 
 
 def test_python_cursor_keeps_excluded_report(cluster):
@@ -54,7 +55,7 @@ def test_python_cursor_keeps_excluded_report(cluster):
     package = asyncio.run(distribute_without_shards(cluster, signers, slot))
     cluster.start_nodes(signers)
     cursor = asyncio.run(follow_until(cluster, cursor, slot + 50))
-    asyncio.run(wait_for_exclusion(cluster, package))
+    wait_for_exclusion(cluster, package)
 
     # Both clients continue from one cursor, and pause while the excluded report's slot expires.
     (cluster.directory / "cursor").write_text(str(cursor))

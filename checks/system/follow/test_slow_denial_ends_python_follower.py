@@ -2,7 +2,7 @@
 followers must outlast that report. In the control no link is slow.
 """
 
-from support import IS_CONTROL, require
+from support import IS_CONTROL
 from support.delay_proxies import DelayProxies
 from support.resumed_followers import check_followers, invent_report, resume_follower
 
@@ -21,12 +21,10 @@ def test_slow_denial_ends_python_follower(cluster):
     )
     cluster.sleep_until(ANCHOR_SLOT + 24)
     proxies.delay_secs = {cluster.nodes[2].port: DELAY_SECS}
-    cluster.nodes[4].stop()
-    with invent_report(cluster, cluster.nodes[5], ANCHOR_SLOT) as liar:
+    with invent_report(cluster, ANCHOR_SLOT):
         followers = {
-            language: resume_follower(cluster, language, 0, ANCHOR_SLOT - 1)
+            language: resume_follower(cluster, language, 0, ANCHOR_SLOT + 1, ANCHOR_SLOT)
             for language in ("python", "rust")
         }
         cluster.sleep_until(ANCHOR_SLOT + WINDOW_SLOTS + RETENTION_SLOTS + 16)
-        require(liar.request_counts[215], "no follower has read the invented list")
-        check_followers(followers)
+    check_followers(followers)

@@ -1,6 +1,6 @@
 """Two successors store a certified package, and are down with their predecessors at the takeovers.
-When they return, one liar states that it has excluded the report, and both then deny their
-shards. With `has_second_liar` there is a second one. In the control nobody lies.
+When they return, one liar denies every shard, and both must still confirm theirs.
+With `has_second_liar` there is a second one. In the control nobody lies.
 """
 
 import time
@@ -8,24 +8,26 @@ from contextlib import ExitStack
 
 import pytest
 
-from blackbox.wire import encode_int
+from blackbox.wire import encode_list
 from support import IS_CONTROL, wait_until
 from support.liar import run_liar
 from support.takeovers import list_certified, run_silent_takeovers
+
+POSITION_BYTES = 36
 
 
 @pytest.mark.parametrize("has_second_liar", [False, True])
 def test_liars_make_successors_deny_package(cluster, has_second_liar):
     package_hash, _ = run_silent_takeovers(cluster, 2)
 
-    async def send_empty_seal(liar, stream, request):
-        return [encode_int(int(cluster.get_slot()), 4) * 3 + b"\1\0"]
+    async def deny_shards(liar, stream, request):
+        return [encode_list([b"\0"] * (len(request) // POSITION_BYTES))]
 
     liar_count = 0 if IS_CONTROL else 1 + has_second_liar
     liars = cluster.nodes[6 - liar_count :]
     with ExitStack() as stack:
         for node in liars:
-            liar = stack.enter_context(run_liar(cluster, node, {214: send_empty_seal}))
+            liar = stack.enter_context(run_liar(cluster, node, {232: deny_shards}))
             liar.source_address = cluster.nodes[2].address
         cluster.start_nodes(cluster.nodes[:2])
         time.sleep(30)

@@ -12,8 +12,14 @@ from functools import partial
 from support import BASE_PORT, BINARY, IS_CONTROL, require_within, send_http_request
 from support.cluster import stop_process
 from support.load import certify_files, find_read_error
+from support.split_records import stop_authority
 
 GATEWAY_PORT = BASE_PORT + 15
+
+
+def has_recovered(cluster):
+    arguments = ["network", "recover", *cluster.get_plan_arguments()]
+    return cluster.run_client(*arguments, timeout_secs=120).status == 0
 
 
 def test_lost_keys_block_closing(cluster):
@@ -22,6 +28,7 @@ def test_lost_keys_block_closing(cluster):
     packages = certify_files(cluster, 4)
     cluster.sleep_slots(30)
 
+    stop_authority(cluster)
     for index in range(2 if IS_CONTROL else 3):
         cluster.nodes[index].stop()
         lost_key = cluster.nodes[index].keys["ed25519"]
@@ -29,6 +36,8 @@ def test_lost_keys_block_closing(cluster):
         cluster.nodes[index].write_config(f'lost_predecessor = "{lost_key}"')
         cluster.nodes[index].start()
     cluster.write_desired_state()
+    require_within(lambda: has_recovered(cluster), 120, "the ledger is recovered", 1)
+    cluster.start_authority()
     require_within(
         lambda: cluster.get_status()["live_count"] == 6, 90, "all successors have joined", 0.3
     )

@@ -1,9 +1,8 @@
-"""A replaced validator that reveals one slot of its seal per request disables its successor."""
+"""A predecessor that answers the ledger's requests slowly and falsely disables its successor."""
 
 import asyncio
 import os
 
-from blackbox.wire import encode_int, encode_list
 from support import IS_CONTROL, require, wait_until
 from support.liar import run_liar
 
@@ -15,14 +14,9 @@ def test_lying_predecessor_stops_successor(cluster):
     cluster.start(slot_ms=500, epoch_slots=20, rotation_slots=5, horizon_epochs=2)
     cluster.submit_file(cluster.create_file(1000)).require_success()
 
-    async def answer_seal(liar, stream, request):
+    async def answer_ledger(liar, stream, request):
         await asyncio.sleep(REPLY_DELAY_SECS)
-        [reply] = await liar.forward_request(214, request)
-        if IS_CONTROL:
-            return [reply]
-        # No list has this digest, so only the slots before it count as answered.
-        second_slot = encode_int(int.from_bytes(request[:4], "little") + 1, 4)
-        return [reply[:12] + b"\1" + encode_list([second_slot + os.urandom(32)])]
+        return await liar.forward_request(226, request) if IS_CONTROL else [os.urandom(32)]
 
     def is_replaced():
         status = cluster.get_status("--samples", 0)
@@ -37,7 +31,7 @@ def test_lying_predecessor_stops_successor(cluster):
         return cluster.run_client("receipt", *arguments, timeout_secs=15).status == 0
 
     package_hash = cluster.submit_file(cluster.create_file(1000)).fields["package_hash"]
-    with run_liar(cluster, cluster.nodes[5], {214: answer_seal}):
+    with run_liar(cluster, cluster.nodes[5], {226: answer_ledger}):
         cluster.replace_validator(5)
         require(wait_until(is_replaced, 90, 1), "the replacement did not take effect")
         print(f"takeover before slot {cluster.get_slot():.0f}")

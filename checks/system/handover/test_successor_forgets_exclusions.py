@@ -9,6 +9,7 @@ import asyncio
 import signal
 from functools import partial
 
+import coreguard
 import coreguard_7ca1b54f as old_client
 
 from support import IS_CONTROL, require, wait_until
@@ -28,11 +29,14 @@ async def distribute_guarantee(cluster, signers, holder, package):
         await asyncio.sleep(3)
 
 
-async def is_expired(network, package):
-    async with old_client.Client(network) as client:
+async def is_expired(cluster, key, package_hash):
+    network = coreguard.Network.load(cluster.directory / "network.json")
+    package = coreguard.build_package(network, key, 0, b"12345678", anchor_slot=ANCHOR_SLOT)
+    require(package.hash == package_hash, "the two clients build different packages")
+    async with coreguard.Client(network) as client:
         try:
             await client.submit_package(package, timeout_secs=25)
-        except old_client.ExpiredError:
+        except coreguard.ExpiredError:
             return True
     return False
 
@@ -45,10 +49,12 @@ async def count_assurers(cluster, signers, holder, package, stopped_nodes):
             request = [await stream.read_message()]
             stream.write_messages(await endpoint.send_request(holder.address, kind, request))
 
-        mocks.handlers |= {kind: partial(forward_request, kind) for kind in (214, 215, 232)}
+        mocks.handlers |= {kind: partial(forward_request, kind) for kind in (208, 232)}
         for node in stopped_nodes:
             node.start()
         await asyncio.sleep(25)
+        reply = await endpoint.send_request(holder.address, 136, [guarantee.report.hash])
+        require(reply, "the holder does not have the report")
         replies = await asyncio.gather(
             *[
                 endpoint.send_request(node.address, 206, [guarantee.report.hash])
@@ -79,7 +85,7 @@ def test_successor_forgets_exclusions(cluster):
     cluster.sleep_until(ANCHOR_SLOT + 30)
     for node in stopped_nodes:
         node.stop(signal.SIGTERM)
-    require(asyncio.run(is_expired(network, package)), "the package got a receipt")
+    require(asyncio.run(is_expired(cluster, key, package.hash)), "the package got a receipt")
     print(f"the package expired in slot {cluster.get_slot():.0f}")
 
     cluster.sleep_until(3 * EPOCH_SLOTS + 2)
@@ -89,6 +95,5 @@ def test_successor_forgets_exclusions(cluster):
     for node in signers:
         node.stop(signal.SIGTERM)
     count = asyncio.run(count_assurers(cluster, signers, holder, package, stopped_nodes))
-    require(count > 0, "the holder does not assure its shard")
     summary = f"{count} honest validators and 2 mocks assure an expired package; the quorum is 5"
     assert count + len(signers) < 5, summary

@@ -1,5 +1,5 @@
 """A predecessor runs without its volume. Of the four other holders of a certified package, one is
-down and one serves no seals, so the successor is unsure of the report. The predecessor must not
+down and one names no shards, so the successor is unsure of the report. The predecessor must not
 be in `replaced_may_stop` while the successor lacks that shard. In the control it has its volume.
 """
 
@@ -9,7 +9,7 @@ from support import IS_CONTROL, require, wait_until
 from support.liar import run_liar
 
 
-async def send_malformed_seal(liar, stream, request):
+async def send_malformed_reply(liar, stream, request):
     return [b""]
 
 
@@ -27,7 +27,7 @@ def test_unsure_successor_releases_empty_predecessor(cluster):
         predecessor.data_directory.rename(predecessor.directory / "detached")
     predecessor.start()
     cluster.nodes[4].stop()
-    with run_liar(cluster, cluster.nodes[3], {214: send_malformed_seal}) as liar:
+    with run_liar(cluster, cluster.nodes[3], {232: send_malformed_reply}) as liar:
         liar.source_address = cluster.nodes[1].address
         cluster.start_nodes([cluster.nodes[0], cluster.nodes[5]])
         if not wait_until(lambda: cluster.get_status()["replaced_may_stop"], 50, 1):

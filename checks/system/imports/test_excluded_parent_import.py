@@ -10,15 +10,15 @@ import shutil
 import signal
 import subprocess
 
-from coreguard_7ca1b54f import Client
-from coreguard_7ca1b54f.errors import ExpiredError, OutcomeUnknownError
+from coreguard import Client, ExpiredError, Network, OutcomeUnknownError, Package
 
 from support import BINARY, IS_CONTROL, SetupError
 from support.packages import build_publish_item, sign_package
 
 
 async def submit_package(cluster, package, timeout_secs):
-    async with Client(cluster.load_network()) as client:
+    package = Package(package.core, package.encoding, package.extrinsic_data)
+    async with Client(Network.load(cluster.network_path)) as client:
         try:
             await client.submit_package(package, timeout_secs=timeout_secs)
         except (ExpiredError, OutcomeUnknownError) as error:

@@ -10,7 +10,6 @@ from support import IS_CONTROL
 from support.mocks import MockGuarantors
 
 SYNCED_EMPTY_PAGE = b"\1\0"
-SEAL_WITHOUT_CLOSED_SLOTS = bytes(13)
 LISTING_COUNT = 120
 
 
@@ -25,18 +24,13 @@ async def send_empty_page(stream):
     stream.write_messages([SYNCED_EMPTY_PAGE])
 
 
-async def send_open_seal(stream):
-    await stream.read_message()
-    stream.write_messages([SEAL_WITHOUT_CLOSED_SLOTS])
-
-
 async def send_network_time(stream):
     stream.write_messages([2 * int(time.time() * 1000).to_bytes(8, "little")])
 
 
 async def list_repeatedly(cluster, liars, from_slot):
     mocks = MockGuarantors(cluster, liars)
-    mocks.handlers |= {208: send_empty_page, 214: send_open_seal, 234: send_network_time}
+    mocks.handlers |= {208: send_empty_page, 234: send_network_time}
     async with mocks:
         for index in range(LISTING_COUNT):
             async with coreguard.Client(coreguard.Network.load(cluster.network_path)) as client:

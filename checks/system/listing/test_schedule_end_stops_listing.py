@@ -1,7 +1,8 @@
 """The authority stops, the schedule ends, and one of six validators goes down.
 
-`list` and `follow` must still return a package whose slot was closed under a known record. In the
-control, the authority keeps running.
+`list` and `follow` must still return a package whose slot was closed under a known record. A
+listing must also say that it may be incomplete: see `journal/ledger-clients.md`. In the control,
+the authority keeps running.
 """
 
 from support import IS_CONTROL, require, wait_until
@@ -10,7 +11,11 @@ PYTHON_LISTING = """
 import asyncio, coreguard, sys
 async def main():
     async with coreguard.Client(coreguard.Network.load("network.json")) as client:
-        packages = await client.list_packages(0, end_slot=int(sys.argv[1]))
+        try:
+            packages = await client.list_packages(0, end_slot=int(sys.argv[1]))
+        except coreguard.IncompleteListingError as error:
+            print(error, file=sys.stderr)
+            packages = error.packages
         print([each.guarantee.report.package_hash.hex() for each in packages])
 asyncio.run(main())
 """
@@ -45,6 +50,7 @@ def test_schedule_end_stops_listing(cluster):
         is_returned = package_hash[2:] in result.stdout
         print(f"{name}: exit {result.status}, {is_returned=} {result.last_error}")
         failures += [name] * (not is_returned)
+        assert ("may be incomplete" in result.stderr) == ("list" in name and not IS_CONTROL), name
     assert not failures, (
         f"with five of six validators up, these do not return the certified package: {failures}"
     )

@@ -1,8 +1,8 @@
-"""Repair certifies an undecided package after its slot has closed: two of the three validators that
-excluded it lose their disks, one after the other. The network is 200,000 slots old.
+"""Repair certifies a package after its slot has settled. Two of the three validators that missed it
+then lose their disks, one after the other. The network is 200,000 slots old.
 
-The third must get its shard within 80 slots, or be in `incomplete_validators`. In the control, the
-first outage leaves no undecided package.
+All must have their shards within 80 slots, or be in `incomplete_validators`. In the control they keep
+their disks.
 """
 
 import shutil
@@ -19,13 +19,13 @@ def test_complete_without_late_certificate(cluster):
         require(is_complete, "the validators stay incomplete")
 
     wait_until_complete()
-    _, holders = create_split_report(cluster, is_disk_detached=not IS_CONTROL)
+    _, holders = create_split_report(cluster, is_disk_detached=False)
     for node in [node for node in cluster.nodes if node not in holders][:2]:
         node.stop()
-        shutil.rmtree(node.data_directory)
+        if not IS_CONTROL:
+            shutil.rmtree(node.data_directory)
         cluster.start_nodes([node])
         wait_until_complete()
-    # A resumed `submit` would make the validators look at the slot again.
     arguments = ["list", "--core", 0, "--from-slot", int(cluster.get_slot()) - 500]
     [package] = cluster.run_client(*arguments).fields["packages"]
     cluster.run_client("receipt", "--package", package["package_hash"]).require_success()

@@ -1,4 +1,4 @@
-"""Two of six validators start on live backups without `state/checkpoint`, as release 0.2.0 takes
+"""Two of six validators start on live backups without `state/custody-cursor`, as release 0.2.0 takes
 them, while a third one is down. They are called whole without a certified package, which is lost
 when two other disks are then replaced. In the control the backups keep their checkpoints.
 """
@@ -25,7 +25,7 @@ def test_sweep_ends_without_restoring(cluster):
         backup = node.directory / "backup"
         shutil.copytree(node.data_directory / "state", backup / "state")
         if not IS_CONTROL:
-            (backup / "state/checkpoint").unlink()
+            (backup / "state/custody-cursor").unlink()
         shutil.rmtree(node.data_directory)
         backup.rename(node.data_directory)
     cluster.nodes[5].stop(signal.SIGTERM)

@@ -15,7 +15,8 @@ PACKAGE_COUNT, SEGMENT_BYTES = 20, 4104
 
 def estimate_bytes(bundle_bytes, export_count, output_bytes, recovery_threshold):
     shard_bytes = (bundle_bytes + export_count * SEGMENT_BYTES) / recovery_threshold
-    return (shard_bytes + output_bytes + 6_000) * 9 / 8
+    overhead_bytes = 2_000 if shard_bytes < 32 << 10 else 4_000
+    return (shard_bytes + output_bytes + overhead_bytes) * 9 / 8
 
 
 def measure_ratio(cluster, description, byte_count, options):

@@ -28,7 +28,7 @@ def test_restart_after_upgrade_blocks_successors(cluster, is_rollback):
         for node in successors:
             node.start(BINARY)
         for node in successors:
-            checkpoint_path = node.data_directory / "state/checkpoint"
+            checkpoint_path = node.data_directory / "state/custody-cursor"
             require(wait_until(checkpoint_path.exists, 60, 0.05), "no checkpoint after 60 s")
             node.stop(signal.SIGTERM)
             node.start()

@@ -1,11 +1,11 @@
-"""Rolls a network back to 5c6e8ca for one retention period, and upgrades it again. No validator
-then deletes expired data for that long. In the control the restarts keep the new release.
+"""Rolls a network back to 7ca1b54f for one retention period, and upgrades it again by the guide.
+Deletion must continue. In the control the restarts keep the new release.
 """
 
 import signal
-from pathlib import Path
 
-from support import IS_CONTROL, get_release_binary, require, wait_until
+from support import IS_CONTROL, get_release_binary, require
+from support.disks import remove_ledger
 from support.releases import upgrade_node
 
 MAX_GROWTH_RATIO = 1.35
@@ -22,18 +22,17 @@ def test_second_upgrade_stops_deletion(cluster):
         return min(node.get_disk_bytes() for node in cluster.nodes)
 
     cluster.start(retention_slots=50)
-    paths = [node.data_directory / "state/running-time" for node in cluster.nodes]
-    require(wait_until(lambda: all(map(Path.exists, paths)), 90), "no running time was saved")
     if not IS_CONTROL:
-        cluster.binary = get_release_binary("5c6e8ca")
+        cluster.binary = get_release_binary("7ca1b54f")
     for node in cluster.nodes:
         node.stop(signal.SIGTERM)
         cluster.start_nodes([node])
     steady_bytes = measure_disk_use(70)
+    for node in [] if IS_CONTROL else cluster.nodes:
+        remove_ledger(node)
     for node in cluster.nodes:
         upgrade_node(node)
         cluster.wait_until_ready([node])
-    # Deletion resumes one retention period after the first validator was upgraded.
     final_bytes = measure_disk_use(38)
     assert final_bytes <= MAX_GROWTH_RATIO * steady_bytes, (
         f"{steady_bytes / 1e6:.1f} MB before the second upgrade, {final_bytes / 1e6:.1f} MB after it"

@@ -1,6 +1,6 @@
-"""Step 1 of the rolling upgrade runs the new `status` on a healthy network of e1ce96c. It must not
+"""Step 1 of the rolling upgrade runs the new `status` on a healthy network of 5c6e8ca. It must not
 say that no validator answers, or that there is no quorum. In the control the network runs
-6912f48.
+7ca1b54f.
 """
 
 from support import BINARY, IS_CONTROL, get_release_binary, require
@@ -8,7 +8,7 @@ from support.releases import upgrade_node
 
 
 def test_status_denies_oldest_release(cluster):
-    cluster.binary = get_release_binary("6912f48" if IS_CONTROL else "e1ce96c")
+    cluster.binary = get_release_binary("7ca1b54f" if IS_CONTROL else "5c6e8ca")
     cluster.start(slot_ms=500, epoch_slots=10, rotation_slots=5, horizon_epochs=4)
     cluster.sleep_until(55)
     command = [BINARY, "status", "--network", "network.json", "--json"]

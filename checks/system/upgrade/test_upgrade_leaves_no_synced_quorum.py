@@ -1,11 +1,12 @@
 """Follows the operator guide's rolling upgrade on a network with a full retention window of
-history. Each validator restarts without `state/checkpoint`, as after 0.2.0. The gateway's
-`/ready` fails. In the control the checkpoints stay.
+history. Each validator restarts without `ledger/` and `state/custody-cursor`, as after 0.2.0. The
+gateway's `/ready` fails. In the control those files stay.
 """
 
 import signal
 
 from support import BASE_PORT, IS_CONTROL, require, send_http_request, wait_until
+from support.disks import remove_ledger
 
 GATEWAY_PORT = BASE_PORT + 50
 
@@ -23,7 +24,8 @@ def test_upgrade_leaves_no_synced_quorum(cluster):
         require(wait_until(lambda: is_empty("unreachable", "syncing"), 30), "validators are down")
         node.stop(signal.SIGTERM)
         if not IS_CONTROL:
-            (node.data_directory / "state/checkpoint").unlink()
+            remove_ledger(node)
+            (node.data_directory / "state/custody-cursor").unlink()
         cluster.start_nodes([node])
         cluster.sleep_slots(1)
         status, body = send_http_request(GATEWAY_PORT, "/ready")

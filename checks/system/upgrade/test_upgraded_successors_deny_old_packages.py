@@ -1,16 +1,16 @@
-"""Replaces two of six validators under 6912f48, and upgrades those two first. With all validators
+"""Replaces two of six validators under 7ca1b54f, and upgrades those two first. With all validators
 up, an earlier package gets no receipt and is listed as uncertified. The control upgrades two
 others.
 """
 
 import signal
 
-from support import IS_CONTROL, get_release_binary, require, wait_until
+from support import BINARY, IS_CONTROL, get_release_binary, require, wait_until
 from support.releases import upgrade_node
 
 
 def test_upgraded_successors_deny_old_packages(cluster):
-    cluster.binary = get_release_binary("6912f48")
+    cluster.binary = get_release_binary("7ca1b54f")
     cluster.start(epoch_slots=10, rotation_slots=5, horizon_epochs=2)
     package_hash = cluster.submit_file(cluster.create_file(10_000)).fields["package_hash"]
     predecessors = [cluster.replace_validator(index) for index in (0, 1)]
@@ -18,6 +18,8 @@ def test_upgraded_successors_deny_old_packages(cluster):
     require(is_released, "the predecessors may not stop after 180 s")
     for predecessor in predecessors:
         predecessor.stop(signal.SIGTERM)
+    # The changelog upgrades the clients first.
+    cluster.binary = BINARY
     for node in cluster.nodes[2:4] if IS_CONTROL else cluster.nodes[:2]:
         upgrade_node(node)
         cluster.sleep_slots(20)

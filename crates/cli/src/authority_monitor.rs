@@ -26,7 +26,7 @@ pub async fn serve_status(
             _ => build_text_response(StatusCode::NOT_FOUND, "expected /metrics, /health or /ready"),
         })
     };
-    serve_requests(listener, handle_request).await
+    serve_requests(listener, 0, handle_request).await
 }
 
 fn find_problem(status: &AuthorityStatus) -> Option<&str> {

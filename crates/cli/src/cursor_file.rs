@@ -6,10 +6,11 @@ use std::{
     fs::{File, TryLockError},
     io::{self, Write},
     path::{Path, PathBuf},
+    str::FromStr,
 };
 
-use anyhow::{Result, bail, ensure};
-use coreguard_client::{Cursor, files};
+use anyhow::{Result, bail};
+use coreguard_client::{Error, files};
 use coreguard_runtime::read_limited;
 
 /// A longer file is replaced by its last line.
@@ -26,7 +27,7 @@ pub struct CursorFile {
 
 impl CursorFile {
     /// Returns the file at `path`, and its cursor unless it is absent or empty.
-    pub fn open(path: &Path) -> Result<(Self, Option<Cursor>)> {
+    pub fn open<C: FromStr<Err = Error>>(path: &Path) -> Result<(Self, Option<C>)> {
         // Compaction replaces the file, so it cannot carry the lock itself.
         let path = &files::resolve_target(path)?;
         let lock =
@@ -39,9 +40,11 @@ impl CursorFile {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
             file => read_limited(file?, 0, MAX_FILE_LEN)?,
         };
-        let cursor =
-            String::from_utf8_lossy(&contents).lines().rev().find_map(|line| line.parse().ok());
-        ensure!(cursor.is_some() || contents.is_empty(), coreguard_client::Error::InvalidCursor);
+        let text = String::from_utf8_lossy(&contents);
+        let cursor = match text.lines().rev().find_map(|line| line.parse().ok()) {
+            None if !contents.is_empty() => Some(text.parse()?),
+            cursor => cursor,
+        };
         Ok((Self { path: path.into(), log: None, _lock: lock }, cursor))
     }
 

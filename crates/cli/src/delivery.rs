@@ -230,7 +230,9 @@ mod tests {
         let path = directory.path().join("cursor");
         // This is a regular file whose sync always fails.
         let output = File::open("/proc/self/status").unwrap();
-        let mut delivery = Delivery::new(CursorFile::open(&path).unwrap().0, output).unwrap();
+        let mut delivery =
+            Delivery::new(CursorFile::open::<coreguard_client::Cursor>(&path).unwrap().0, output)
+                .unwrap();
         let result = delivery.add_cursor(100, "cursor".into());
         delivery.finish().unwrap();
         assert!(result.is_err() && !path.exists());
@@ -243,7 +245,10 @@ mod tests {
         for (contents, expected) in [("", ""), ("{}\n", "{}\n"), ("{}\n{", "{}\n{\n")] {
             std::fs::write(&path, contents).unwrap();
             let output = File::options().append(true).open(&path).unwrap();
-            let cursor_file = CursorFile::open(&directory.path().join("cursor")).unwrap().0;
+            let cursor_file =
+                CursorFile::open::<coreguard_client::Cursor>(&directory.path().join("cursor"))
+                    .unwrap()
+                    .0;
             Delivery::new(cursor_file, output).unwrap();
             assert_eq!(std::fs::read_to_string(&path).unwrap(), expected);
         }
@@ -260,7 +265,10 @@ mod tests {
     #[tokio::test]
     async fn short_line_waits_for_a_full_pipe_without_blocking() {
         let directory = tempfile::tempdir().unwrap();
-        let cursor_file = CursorFile::open(&directory.path().join("cursor")).unwrap().0;
+        let cursor_file =
+            CursorFile::open::<coreguard_client::Cursor>(&directory.path().join("cursor"))
+                .unwrap()
+                .0;
         let (mut reader, writer) = std::io::pipe().unwrap();
         rustix::io::ioctl_fionbio(&writer, true).unwrap();
         while write(&writer, &[0; MAX_ATOMIC_LEN]).is_ok() {}

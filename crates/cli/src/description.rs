@@ -1,6 +1,8 @@
 //! How commands describe a package.
 
-use coreguard_client::{Description, authority::ProgramId};
+use std::collections::BTreeSet;
+
+use coreguard_client::{Description, FileReceipt, authority::ProgramId};
 use coreguard_protocol::{
     ImportSpec, Package, Parameters, Public, RootIdentifier, VerifiedGuarantee, VerifiedReceipt,
     hex::to_hex,
@@ -80,6 +82,26 @@ impl Report {
     pub fn from_receipt(parameters: &Parameters, receipt: &VerifiedReceipt) -> Self {
         Self::from_guarantee(parameters, receipt.guarantee())
             .with("assurance_count", receipt.certificate().assurances.len())
+    }
+
+    /// Describes a file of several parts.
+    pub fn from_file_receipt(parameters: &Parameters, receipt: &FileReceipt) -> Self {
+        let cores = BTreeSet::from_iter(receipt.parts().iter().map(|part| part.core));
+        let expiry_slot = receipt.get_expiry_slot(parameters);
+        Self::default()
+            .with("file_byte_count", receipt.file_len())
+            .with("part_count", receipt.parts().len())
+            .with("cores", Value::from_iter(cores))
+            .with_builder(receipt.builder())
+            .with("retention_end_slot", expiry_slot)
+            .with("retention_end_time", format_time(parameters.get_slot_start(expiry_slot)))
+    }
+
+    /// Adds `package_hashes` to the JSON. The text keeps only the fields so far.
+    pub fn with_part_hashes(self, receipt: &FileReceipt) -> Self {
+        let hashes = receipt.parts().iter().map(|part| to_hex(&part.package_hash));
+        let text = self.to_string();
+        self.with("package_hashes", Value::from_iter(hashes)).with_text(text)
     }
 
     /// Sets `builder` and `imports`.

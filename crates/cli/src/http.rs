@@ -25,8 +25,8 @@ use tokio::{
 pub type Request = hyper::Request<Incoming>;
 pub type Response = hyper::Response<Full<Bytes>>;
 
-/// Further connections wait in the listen backlog.
-const MAX_CONNECTIONS: usize = 1_024;
+/// Connections beyond these and those of waiting requests stay in the listen backlog.
+const SPARE_CONNECTION_COUNT: usize = 1_024;
 /// A client that reads nothing for this long is disconnected, which frees its response.
 const SEND_TIMEOUT_MS: u32 = 30_000;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -37,12 +37,14 @@ pub async fn bind_listener(address: SocketAddr, option_name: &str) -> Result<Tcp
         .with_context(|| format!("cannot listen on TCP {address}, which {option_name} sets"))
 }
 
-/// Answers each request with `handle`, whose future is dropped if the client disconnects.
+/// Answers each request with `handle`, whose future is dropped if the client disconnects. Up to
+/// `max_waiting_count` of those futures take long.
 pub async fn serve_requests<F: Future<Output = Response> + Send + 'static>(
     listener: TcpListener,
+    max_waiting_count: usize,
     handle: impl Fn(Request) -> F + Clone + Send + 'static,
 ) -> Infallible {
-    let permits = Arc::new(Semaphore::new(MAX_CONNECTIONS));
+    let permits = Arc::new(Semaphore::new(max_waiting_count + SPARE_CONNECTION_COUNT));
     loop {
         let permit = permits.clone().acquire_owned().await.expect("the semaphore is never closed");
         let mut socket = match accept_connection(&listener).await {

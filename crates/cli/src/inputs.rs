@@ -12,7 +12,7 @@ use std::{
 use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
 use clap::builder::RangedI64ValueParser;
-use coreguard_client::{Client, ClientConfig};
+use coreguard_client::{Client, ClientConfig, FileReceipt};
 use coreguard_protocol::{
     BLOCK_MS_RANGE, Network, PACKAGES_PER_SLOT_RANGE, Parameters, PeerDetails, Receipt, Schedule,
     Seed, SegmentTreeRoot, Slot, ValIndex, VerifiedGuarantee, WorkPackageHash, WorkReportHash,
@@ -24,7 +24,7 @@ use coreguard_runtime::{format_unreadable_path, mask_secrets, read_limited, read
 /// The path that means standard input or standard output.
 pub const STANDARD_STREAM: &str = "-";
 /// Its schedule records are all of a receipt that can be large.
-const MAX_RECEIPT_LEN: usize = 2 * MAX_RECORD_LIST_LEN;
+pub const MAX_RECEIPT_LEN: usize = 2 * MAX_RECORD_LIST_LEN;
 /// About 10,000 changes of the roster at 1,023 validators, in the format of release 0.1.0.
 const MAX_RECORDS_FILE_LEN: usize = 1 << 30;
 
@@ -122,6 +122,11 @@ struct PackageKeyArgs {
 impl PackageArgs {
     pub fn list_input_paths(&self) -> Vec<&Path> {
         [&*self.network.network_file.path].into_iter().chain(self.key.receipt.as_deref()).collect()
+    }
+
+    /// Returns `--receipt`, if that is the receipt of a file of several parts.
+    pub fn find_file_receipt(&self) -> Option<&Path> {
+        self.key.receipt.as_deref().filter(|path| is_file_receipt(path))
     }
 
     /// Returns whether the package of `guarantee` is certified, or `None` if that is unknown.
@@ -248,7 +253,38 @@ pub fn load_network(path: &Path) -> Result<Network> {
 }
 
 pub fn read_receipt(path: &Path) -> Result<Receipt> {
-    Receipt::from_bytes(&read_bytes(path, MAX_RECEIPT_LEN)?)
+    parse_receipt(path, &read_receipt_bytes(path)?)
+}
+
+/// Returns whether `path` is a regular file with the receipt of a file of several parts.
+pub fn is_file_receipt(path: &Path) -> bool {
+    let mut prefix = [0; FileReceipt::PREFIX_LEN];
+    path != STANDARD_STREAM
+        && path.is_file()
+        && File::open(path).and_then(|mut file| file.read_exact(&mut prefix)).is_ok()
+        && FileReceipt::has_multiple_parts(&prefix)
+}
+
+/// Reads a receipt of one package, or a finality proof.
+pub fn read_receipt_bytes(path: &Path) -> Result<Bytes> {
+    let mut prefix = Vec::new();
+    let contents = read_input(path, |mut reader| {
+        (&mut reader).take(FileReceipt::PREFIX_LEN as u64).read_to_end(&mut prefix)?;
+        let read_rest = || read_limited(prefix.chain(reader), 0, MAX_RECEIPT_LEN);
+        (!FileReceipt::has_multiple_parts(&prefix)).then(read_rest).transpose()
+    })?;
+    contents.map(Bytes::from).with_context(|| {
+        format!(
+            "{} is the receipt of a file of several packages, which only `fetch file` and `verify` \
+             take, and only as a regular file; `verify --json` lists their hashes",
+            path.display()
+        )
+    })
+}
+
+/// Parses the `contents` of the file at `path`.
+pub fn parse_receipt(path: &Path, contents: &[u8]) -> Result<Receipt> {
+    Receipt::from_bytes(contents)
         .with_context(|| format!("{} is not a valid receipt", path.display()))
 }
 
@@ -265,6 +301,11 @@ pub fn read_text(path: &Path) -> Result<String> {
 pub fn read_bytes(path: &Path, max_len: usize) -> Result<Bytes> {
     let file_len = path.metadata().map_or(0, |metadata| metadata.len() as usize);
     read_input(path, |reader| read_limited(reader, file_len, max_len).map(Bytes::from))
+}
+
+/// Opens a file that may be too large for memory.
+pub fn open_input(path: &Path) -> Result<impl Read> {
+    read_input(path, Ok)
 }
 
 /// Passes the file at `path` to `read`, or standard input if `path` is `-`.

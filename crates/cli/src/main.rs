@@ -25,8 +25,8 @@ use coreguard_coding::{Allocator, Code, configure_allocator, configure_short_liv
 
 use crate::{
     commands::{
-        audit, commit, demo, fetch, follow, keys, list, network, node, receipt, run, status,
-        submit, tickets, verify,
+        audit, commit, demo, evm, fetch, follow, keys, list, network, node, proof, receipt, run,
+        status, submit, tickets, verify,
     },
     output::Report,
     process::{run_interruptible, start_watchdog},
@@ -61,13 +61,18 @@ enum Command {
     /// Rebuild and verify a package's bundle, segments or file
     #[command(subcommand)]
     Fetch(fetch::Command),
-    /// Check a receipt, offline unless validators have been replaced
+    /// Write the proof that the ledger has certified a package, waiting for it if necessary
+    Proof(proof::Args),
+    /// Check a receipt or a finality proof, offline unless validators have been replaced
     Verify(verify::Args),
+    /// Deploy, feed or call the contract that verifies finality proofs on an EVM chain
+    #[command(subcommand)]
+    Evm(evm::Command),
     /// List the guaranteed packages of a core
     List(list::Args),
     /// Print each certified package of some cores once, past and then live
     Follow(follow::Args),
-    /// Serve the OP Stack's alt-DA protocol over HTTP
+    /// Serve the OP Stack's alt-DA protocol and Nitro's DA provider over HTTP
     Gateway(commands::gateway::Args),
     /// Collect a fresh receipt from the assurers
     Receipt(receipt::Args),
@@ -117,7 +122,9 @@ fn run_command(command: Command, is_json: bool) -> Result<Report> {
         Command::Run(args) => run::run(args, is_json),
         Command::Submit(args) => submit::run(args, is_json),
         Command::Fetch(command) => run_interruptible(fetch::run(command)),
+        Command::Proof(args) => run_interruptible(proof::run(args)),
         Command::Verify(args) => run_interruptible(verify::run(args)),
+        Command::Evm(command) => evm::run(command),
         Command::List(args) => run_interruptible(list::run(args, is_json)),
         Command::Follow(args) => follow::run(args, is_json),
         Command::Gateway(args) => commands::gateway::run(args),

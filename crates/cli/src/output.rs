@@ -11,7 +11,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail};
-use coreguard_client::files;
+use coreguard_client::{FileProgress, files};
 use coreguard_protocol::{Network, Seed, codec::Encode, hex::to_hex};
 use coreguard_runtime::{format_unreadable_path, read_limited_text};
 use rustix::fs::{Stat, fstat, stat};
@@ -102,6 +102,12 @@ pub fn print_progress(line: impl Display) {
     let _ = io::stderr().write_all(format!("{line}\n").as_bytes());
 }
 
+/// Prints how many bytes of a file are in `state`.
+pub fn print_file_progress(state: &str, FileProgress { completed_len, total_len }: FileProgress) {
+    let percentage = (100 * completed_len).checked_div(total_len).unwrap_or(100);
+    print_progress(format_args!("{state} {completed_len} of {total_len} bytes ({percentage}%)"));
+}
+
 /// Formats `error` and its causes, except a cause that the text before it already quotes.
 pub fn format_error(error: &anyhow::Error) -> String {
     error.chain().skip(1).fold(error.to_string(), |text, cause| {
@@ -182,12 +188,17 @@ fn is_stdout(path: &Path) -> bool {
         || stat(path).is_ok_and(|file| fstat(io::stdout()).map(identify) == Ok(identify(file)))
 }
 
-fn write_stream(path: &Path, contents: &[u8]) -> io::Result<()> {
+/// Opens the [stream](is_stream) that `path` names, without a buffer.
+pub fn open_stream(path: &Path) -> io::Result<File> {
     if !is_stdout(path) {
-        return File::options().append(true).open(path)?.write_all(contents);
+        return File::options().append(true).open(path);
     }
     IS_STDOUT_TAKEN.store(true, Ordering::Relaxed);
-    io::stdout().write_all(contents).and_then(|()| io::stdout().flush())
+    io::stdout().as_fd().try_clone_to_owned().map(File::from)
+}
+
+fn write_stream(path: &Path, contents: &[u8]) -> io::Result<()> {
+    open_stream(path)?.write_all(contents)
 }
 
 /// Replaces the file at `path` atomically, or writes to the stream that it names.

@@ -1,6 +1,6 @@
 //! Confirms that a key or a segment does not exist, for callers to whom "not found" is final.
 
-use std::{collections::BTreeMap, future::ready, time::Duration};
+use std::{collections::BTreeMap, future::ready};
 
 use coreguard_coding::Exports;
 use coreguard_protocol::{
@@ -80,13 +80,9 @@ impl Client {
             Ok(GuaranteeLookup::Unknown) => true,
             // A validator keeps an expired guarantee until it deletes the file that holds it.
             Ok(GuaranteeLookup::Found(guarantees)) => {
-                self.fetch_node_status(validator).await.is_ok_and(|status| {
-                    let slot = self.parameters().get_slot(Duration::from_millis(status.time_ms));
-                    let oldest_retained = self.parameters().get_oldest_retained_anchor(slot);
-                    guarantees
-                        .iter()
-                        .all(|found| found.report.context.anchor_slot < oldest_retained)
-                })
+                let slots = guarantees.iter().map(|found| found.report.context.anchor_slot);
+                let Some(anchor_slot) = slots.max() else { return true };
+                self.skip_expired_anchors(anchor_slot).await > anchor_slot
             }
             Ok(GuaranteeLookup::NotSynced) | Err(_) => false,
         }

@@ -2,7 +2,9 @@
 
 use std::fmt;
 
-use coreguard_protocol::{CoreBudget, CoreIndex, Public, Quota, messages::BudgetUse};
+use coreguard_protocol::{
+    CoreBudget, CoreIndex, Parameters, Public, Quota, Roster, messages::BudgetUse,
+};
 use coreguard_refine::BuilderAuthorizer;
 use coreguard_request::methods::GetBudgetUse;
 use futures::future::join_all;
@@ -28,27 +30,38 @@ impl Client {
     pub async fn fetch_admission(&self, builder: Public) -> Result<Vec<AdmissionStatus>, Error> {
         let (epoch, slot) = (&self.fetch_latest_epoch().await?, self.get_current_slot());
         let budget = CoreBudget::new(self.parameters(), epoch.roster());
-        let authorized = (0..self.parameters().core_count())
-            .map(|core| (core, BuilderAuthorizer { core, builder }.hash()))
-            .filter(|&(core, hash)| {
-                epoch.roster().iterate_authorizers(core).any(|other| other == hash)
-            });
-        let fetch_status = async |(core, hash)| {
+        let authorized = list_quotas(self.parameters(), epoch.roster(), builder);
+        let fetch_status = async |(core, quota)| {
             let (request, group) = ((core, builder), epoch.get_guarantors(core, slot));
             let requests = (group.into_iter().flatten()).map(|index| {
                 self.call::<GetBudgetUse>(epoch.get_validator(index).to_peer(), &request)
             });
             let answers = join_all(requests).await.into_iter().flatten();
             let recent_use = answers.max_by_key(|answer| answer.core_package_count);
-            AdmissionStatus {
-                core,
-                budget,
-                quota: epoch.roster().get_quota(core, hash),
-                recent_use,
-            }
+            AdmissionStatus { core, budget, quota, recent_use }
         };
-        Ok(join_all(authorized.map(fetch_status)).await)
+        Ok(join_all(authorized.into_iter().map(fetch_status)).await)
     }
+
+    /// Returns the cores that accept `builder` in the current epoch.
+    pub async fn fetch_authorized_cores(&self, builder: Public) -> Result<Vec<CoreIndex>, Error> {
+        let epoch = self.fetch_latest_epoch().await?;
+        let quotas = list_quotas(self.parameters(), epoch.roster(), builder);
+        Ok(quotas.into_iter().map(|(core, _)| core).collect())
+    }
+}
+
+/// Returns the quota of `builder` on each core that accepts it, in the order of the cores.
+pub(crate) fn list_quotas(
+    parameters: &Parameters,
+    roster: &Roster,
+    builder: Public,
+) -> Vec<(CoreIndex, Quota)> {
+    (0..parameters.core_count())
+        .map(|core| (core, BuilderAuthorizer { core, builder }.hash()))
+        .filter(|&(core, hash)| roster.iterate_authorizers(core).any(|other| other == hash))
+        .map(|(core, hash)| (core, roster.get_quota(core, hash)))
+        .collect()
 }
 
 impl fmt::Display for AdmissionStatus {

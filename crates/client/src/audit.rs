@@ -1,12 +1,13 @@
 //! Audits: repeating what a package's guarantors had to check and compute.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
+use coreguard_network::TrafficClass;
 use coreguard_protocol::{
     Package, SegmentTreeRoot, VerifiedBundle, VerifiedGuarantee, WorkPackageHash,
     messages::GuaranteeKey,
 };
-use coreguard_recovery::Source;
+use coreguard_recovery::{Error::TooFewRoots, Source};
 use coreguard_refine::{Refiner, ReportError, compute_report};
 use coreguard_runtime::{Pool, run_blocking};
 use futures::{
@@ -137,6 +138,21 @@ impl Client {
         Ok(unverified)
     }
 
+    /// See [`coreguard_recovery::Recovery::fetch_expired_roots`].
+    async fn fetch_expired_roots(
+        &self,
+        keys: &[GuaranteeKey],
+    ) -> Result<BTreeMap<GuaranteeKey, SegmentTreeRoot>, Error> {
+        if keys.is_empty() {
+            return Ok(BTreeMap::new());
+        }
+        let epoch = self.fetch_confirmed_epoch().await?;
+        self.recovery.fetch_expired_roots(&epoch, keys).await.map_err(|error| match error {
+            TooFewRoots { actual, quorum } => Error::TooFewAnswers { quorum, actual },
+            error => error.into(),
+        })
+    }
+
     /// Returns each dependency of `package` with its retained, authentic guarantees.
     async fn find_dependencies(
         &self,
@@ -184,8 +200,10 @@ impl Client {
         &self,
         keys: &[GuaranteeKey],
     ) -> Result<Vec<Vec<VerifiedGuarantee>>, Error> {
+        // Guarantors accept a parent that only its signers hold.
+        let find = || self.recovery.find_uncertified_guarantees(keys, TrafficClass::Reads).boxed();
         for _ in 0..LOOKUP_ATTEMPT_COUNT {
-            match self.look_up_keys(keys).await {
+            match self.look_up_with(find).await {
                 Err(error) if !error.is_busy() => tracing::debug!(%error, "a lookup failed"),
                 result => return result,
             }

@@ -1,6 +1,6 @@
-//! Finds a certified package by a key. A guarantee alone does not prove that others can read its data.
+//! Decides whether a package is certified. A guarantee alone does not prove that others can read its data.
 
-use std::{collections::BTreeSet, ops::ControlFlow};
+use std::{collections::BTreeSet, ops::ControlFlow, time::Duration};
 
 use coreguard_protocol::{
     VerifiedGuarantee,
@@ -8,7 +8,7 @@ use coreguard_protocol::{
 };
 use parking_lot::Mutex;
 
-use crate::{Client, Error, Source};
+use crate::{Client, Error, Source, Verdict, decisions::Decision, holders::PollMode};
 
 const MAX_CACHED_REPORTS: usize = 4_096;
 
@@ -31,6 +31,41 @@ impl CertifiedReports {
 }
 
 impl Client {
+    /// Returns whether each of `guarantees` is certified.
+    ///
+    /// It is `true` if the ledger proves that, or if a quorum of validators confirms that it holds the
+    /// shards. It is `false` if the ledger proves that the report never gets a receipt, or if two
+    /// thirds deny shards that are still being distributed. Otherwise it is `None`.
+    pub async fn check_certified(
+        &self,
+        guarantees: &[VerifiedGuarantee],
+    ) -> Result<Vec<Option<bool>>, Error> {
+        let decisions = self.look_up_decisions(guarantees).await;
+        let undecided = guarantees.iter().filter(|&each| !decisions.contains_key(&each.into()));
+        let held = self.poll_holders(undecided.cloned().collect(), PollMode::Complete).await?;
+        let head_time =
+            Duration::from_millis(self.get_ledger_head().map_or(0, |head| head.time_ms));
+        let slot = self.get_current_slot().max(self.parameters().get_slot(head_time));
+        let settled_end = self.parameters().get_settled_anchor_end(slot);
+        let decide = |position: ListPosition| match decisions.get(&position) {
+            Some(Decision::Certified(_)) => Some(true),
+            Some(Decision::Dropped) => Some(false),
+            Some(Decision::Pending) => None,
+            None => (held.get(&position).copied())
+                .filter(|&is_held| is_held || position.anchor_slot >= settled_end),
+        };
+        Ok(guarantees.iter().map(ListPosition::from).map(decide).collect())
+    }
+
+    /// Returns whether the ledger proves that the package of `guarantee` never gets a receipt.
+    /// `false` proves nothing.
+    pub async fn is_package_excluded(&self, guarantee: &VerifiedGuarantee) -> Result<bool, Error> {
+        let (core, anchor_slot) = (guarantee.core(), guarantee.anchor_slot());
+        Ok(self.get_current_slot() >= self.parameters().get_settled_slot(anchor_slot)
+            && self.fetch_verdict(core, anchor_slot, guarantee.package_hash()).await?
+                == Verdict::Expired)
+    }
+
     /// As [`Self::find_guarantee`], but only for a package whose receipt this client has verified, or
     /// that [`Self::check_certified`] confirms. Otherwise it fails with [`Error::UnconfirmedPackage`].
     pub async fn find_certified_guarantee(

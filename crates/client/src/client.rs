@@ -27,7 +27,7 @@ use crate::{
     builders::BuilderCache,
     certification::CertifiedReports,
     read_retries::ReadRetries,
-    submit::{RunningPackages, SlowGuarantors},
+    submit::{AggregatorSearch, GroupMonitor, RecentFailures, RecentGuarantees, RunningPackages},
 };
 
 /// The limit on one small request, including its handshake.
@@ -93,11 +93,17 @@ pub struct Client {
     pub(crate) schedule_fetcher: ScheduleFetcher,
     pub(crate) address_book: Arc<AddressBook>,
     pub(crate) clock: Arc<FlooredClock>,
-    pub(crate) slow_guarantors: Arc<SlowGuarantors>,
+    pub(crate) slow_guarantors: Arc<RecentFailures>,
+    /// The guarantors that have refused CE 252, which release 0.3.0 lacks.
+    pub(crate) outdated_guarantors: Arc<RecentFailures>,
     pub(crate) running_packages: Arc<RunningPackages>,
+    pub(crate) recent_guarantees: Arc<RecentGuarantees>,
+    pub(crate) aggregator_search: Arc<AggregatorSearch>,
+    pub(crate) group_monitor: Arc<GroupMonitor>,
     pub(crate) builders: Arc<BuilderCache>,
     pub(crate) read_retries: Arc<ReadRetries>,
     pub(crate) certified_reports: Arc<CertifiedReports>,
+    pub(crate) ledger: Arc<crate::ledger::LedgerCache>,
     pub(crate) bootstrap_peers: Arc<[PeerDetails]>,
     rng: Arc<Mutex<ChaCha8Rng>>,
     /// Held while records are fetched, so that concurrent calls share one search.
@@ -163,10 +169,15 @@ impl Client {
             endpoint,
             clock,
             slow_guarantors: Arc::default(),
+            outdated_guarantors: Arc::default(),
             running_packages: Arc::default(),
+            recent_guarantees: Arc::default(),
+            aggregator_search: Arc::default(),
+            group_monitor: Arc::default(),
             builders: Arc::default(),
             read_retries: Arc::default(),
             certified_reports: Arc::default(),
+            ledger: Arc::default(),
             bootstrap_peers: bootstrap_peers.into(),
             rng: Arc::new(Mutex::new(rng)),
             schedule_fetch_lock: Arc::default(),
@@ -175,6 +186,7 @@ impl Client {
 
     /// Closes all connections, which frees their memory on the validators at once.
     pub async fn close(&self) {
+        self.group_monitor.stop();
         self.endpoint.close().await;
     }
 
@@ -227,6 +239,10 @@ impl Client {
     ) -> Result<ReplyOf<M>, RequestError> {
         timeout(REQUEST_TIMEOUT, call::<M>(&self.endpoint, &peer, TrafficClass::Critical, request))
             .await?
+    }
+
+    pub(crate) fn with_group_monitor(&self, group_monitor: Arc<GroupMonitor>) -> Self {
+        Self { group_monitor, ..self.clone() }
     }
 
     /// Returns all validator indices in random order.

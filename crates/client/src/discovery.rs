@@ -2,8 +2,8 @@
 
 use std::{ops::Range, sync::Arc};
 
-use coreguard_protocol::{ChainView, Epoch, EpochIndex, Schedule, Slot, Validator};
-use futures::future::join_all;
+use coreguard_protocol::{ChainView, Epoch, EpochIndex, Slot, Validator};
+use futures::{FutureExt, future::join_all};
 
 use crate::{Client, Error};
 
@@ -64,7 +64,7 @@ impl Client {
         Ok(self.schedule.get_latest_epoch(epochs.end - 1))
     }
 
-    /// Fetches every record that validators hold, including those of future epochs.
+    /// Fetches every final record that validators hold, including those of future epochs.
     pub async fn fetch_schedule(&self) -> Result<(), Error> {
         self.fetch_epochs(0..EpochIndex::MAX).await
     }
@@ -93,7 +93,7 @@ impl Client {
     async fn search_new_records(&self, epochs: Range<EpochIndex>) -> Result<bool, Error> {
         let search =
             self.recovery.search_records(&self.schedule_fetcher, &self.bootstrap_peers, epochs);
-        search.await.ok_or_else(|| self.explain_silence())
+        search.boxed().await.ok_or_else(|| self.explain_silence())
     }
 
     /// Returns the error for a call that no validator has answered.
@@ -111,32 +111,5 @@ impl Client {
         (record.roster.validators.iter()).any(|validator| {
             self.endpoint.get_peer_state(&validator.to_peer().id).answered_at.is_some()
         })
-    }
-
-    /// Returns the schedule for receipts, which has only records that the caller has supplied or
-    /// several validators have sent. It first asks validators to confirm the known ones of `epochs`.
-    pub async fn confirm_records(&self, epochs: Range<EpochIndex>) -> Arc<Schedule> {
-        let Some(confirmed) = self.schedule.get_confirmed_copy() else {
-            return self.schedule.clone();
-        };
-        let is_incomplete = || {
-            (confirmed.find_missing(epochs.clone()))
-                .is_some_and(|missing| self.schedule.get_epoch(missing.first_epoch).is_some())
-        };
-        if is_incomplete() {
-            // The validators of an old record may have left. A failure leaves them to be asked.
-            let _ = self.fetch_latest_epoch().await;
-            // Only records that `schedule` has are searched for.
-            let _guard = self.schedule_fetch_lock.lock(&self.schedule, epochs.start).await;
-            let (fetcher, peers) = (&self.schedule_fetcher, &self.bootstrap_peers);
-            let epochs = epochs.start..epochs.end.saturating_add(PREFETCH_EPOCHS);
-            while is_incomplete()
-                && self
-                    .recovery
-                    .search_confirmed_records(fetcher, confirmed, peers, epochs.clone())
-                    .await
-            {}
-        }
-        confirmed.clone()
     }
 }

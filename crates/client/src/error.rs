@@ -32,7 +32,8 @@ pub enum Error {
     )]
     UnknownEpoch { epoch: EpochIndex, end_epoch: EpochIndex },
     #[error(
-        "too few validators confirm the schedule record of epoch {0}; check the network's status and retry"
+        "validators have a schedule record of epoch {0}, but none proves that it is final; check \
+         the network's status and retry"
     )]
     UnconfirmedRecord(EpochIndex),
     #[error(transparent)]
@@ -56,6 +57,8 @@ pub enum Error {
     TooFewListings { required: usize, actual: usize },
     #[error("package {} neither published a file nor gave one to a PVM program; fetch its bundle or segments", to_hex(.0))]
     NotAFile(WorkPackageHash),
+    #[error("the range {start}..{end} is not within the file's {file_len} bytes")]
+    InvalidRange { start: u64, end: u64, file_len: u64 },
     #[error(
         "the segments root does not identify one file, because packages {} and {} both have it; \
          select one by its package hash",
@@ -85,6 +88,23 @@ pub enum Error {
         to_hex(.0)
     )]
     Overtaken(WorkPackageHash),
+    #[error(
+        "no validator has supplied the ledger's head or the requested events; the ledger may not \
+         have started, or the validators may be syncing"
+    )]
+    LedgerUnavailable,
+    #[error(
+        "the events of core {core} at height {height} do not extend those of the cursor, so the \
+         ledger has forked; the packages that the follower has returned may not be final"
+    )]
+    LedgerFork { core: CoreIndex, height: u64 },
+    #[error("the cursor is damaged, or is not that of a follower of the final order")]
+    InvalidLedgerCursor,
+    #[error(
+        "retention starts at slot {oldest_retained}, so packages after the cursor may have expired \
+         unseen; to accept that, replace the cursor with {next_cursor}"
+    )]
+    ExpiredLedgerCursor { oldest_retained: Slot, next_cursor: Box<crate::LedgerCursor> },
     #[error("the cursor is damaged, or is not a follower's cursor")]
     InvalidCursor,
     #[error("the cursor belongs to another network")]

@@ -26,6 +26,33 @@ pub fn replace_file(path: &Path, contents: &[u8]) -> io::Result<()> {
     File::open(get_directory(&path))?.sync_all()
 }
 
+/// The replacement of a file that is too large for [`replace_file`]. Dropping it removes what was written.
+#[derive(Debug)]
+pub struct AtomicFile {
+    path: PathBuf,
+    temporary_file: NamedTempFile,
+}
+
+impl AtomicFile {
+    /// Creates an empty temporary file beside `path`.
+    pub fn create(path: &Path) -> io::Result<Self> {
+        let path = resolve_target(path)?;
+        Ok(Self { temporary_file: create_temporary_file(&path, PUBLIC_MODE)?, path })
+    }
+
+    /// Returns a handle that appends to the temporary file.
+    pub fn open_writer(&self) -> io::Result<File> {
+        self.temporary_file.as_file().try_clone()
+    }
+
+    /// Atomically replaces any regular file at the path.
+    pub fn commit(self) -> io::Result<()> {
+        self.temporary_file.as_file().sync_all()?;
+        self.temporary_file.persist(&self.path)?;
+        File::open(get_directory(&self.path))?.sync_all()
+    }
+}
+
 /// Writes `contents` to a new file of `mode`, and fails if `path` exists.
 pub fn create_file(path: &Path, contents: &[u8], mode: u32) -> io::Result<()> {
     let path = std::path::absolute(path)?;

@@ -1,16 +1,12 @@
-//! Asks all validators which guarantees they hold their shards of (CE 232, 243 and 251).
+//! Counts the validators that hold their shards of reports (CE 232 and 251).
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    convert::identity,
-};
+use std::collections::BTreeMap;
 
 use coreguard_protocol::{
     ChainView, Epoch, PeerDetails, Slot, ValIndex, VerifiedGuarantee,
     messages::{HoldingsRequest, ListPosition, MAX_REQUESTED_POSITIONS},
 };
-use coreguard_request::methods::{CheckCertified, CheckShards, ConfirmHoldings};
-use futures::future::join_all;
+use coreguard_request::methods::{CheckShards, ConfirmHoldings};
 use tokio::{
     sync::watch,
     time::{Instant, sleep},
@@ -30,130 +26,86 @@ pub(crate) enum PollMode {
     Repeated,
 }
 
-/// The answers about one page of guarantees.
-struct HolderCounts {
+/// The answers about some reports.
+pub(crate) struct HolderCounts {
     pending_count: usize,
-    answer_count: usize,
-    holder_counts: Vec<usize>,
+    pub answer_count: usize,
+    /// The number of holders of each report.
+    pub holder_counts: Vec<usize>,
+}
+
+impl HolderCounts {
+    fn new(validator_count: ValIndex, report_count: usize) -> Self {
+        let holder_counts = vec![0; report_count];
+        Self { pending_count: validator_count.into(), answer_count: 0, holder_counts }
+    }
+
+    /// Counts one validator, which has not answered if `holdings` is `None`.
+    fn add_reply(&mut self, holdings: Option<&[bool]>) {
+        self.pending_count = self.pending_count.saturating_sub(1);
+        self.answer_count += usize::from(holdings.is_some());
+        (self.holder_counts.iter_mut().zip(holdings.into_iter().flatten()))
+            .for_each(|(count, &is_held)| *count += usize::from(is_held));
+    }
 }
 
 impl Client {
-    /// Returns whether each of `guarantees` is certified: `true` if a quorum of validators confirms,
-    /// over authenticated connections, that it holds the shards, and `false` if two thirds deny it.
-    /// It is also `true` if more than a third have counted such a quorum earlier. Otherwise it is
-    /// `None`, since validators that are down or lost a disk may have assured it.
-    pub async fn check_certified(
+    /// Returns `true` for each of `guarantees` whose shards a quorum confirms, and `false` for each
+    /// that two thirds do not confirm. Validators confirm no pending entry of a settled slot.
+    pub(crate) async fn poll_holders(
         &self,
-        guarantees: &[VerifiedGuarantee],
-    ) -> Result<Vec<Option<bool>>, Error> {
-        self.poll_certified(guarantees, PollMode::Complete).await
-    }
-
-    pub(crate) async fn poll_certified(
-        &self,
-        guarantees: &[VerifiedGuarantee],
+        mut guarantees: Vec<VerifiedGuarantee>,
         mode: PollMode,
-    ) -> Result<Vec<Option<bool>>, Error> {
-        let mut sorted = guarantees.to_vec();
-        sorted.sort_by_key(|guarantee| ListPosition::from(guarantee));
-        let first_slot = sorted.first().map_or(Slot::MAX, VerifiedGuarantee::anchor_slot);
-        let (epoch, mut results) = (self.fetch_epochs_since(first_slot).await?, BTreeMap::new());
-        for page in sorted.chunks(MAX_REQUESTED_POSITIONS) {
-            let hashes = page.iter().map(VerifiedGuarantee::report_hash);
-            results.extend(hashes.zip(self.poll_holders(&epoch, page, mode).await));
-        }
-        let settled_end = self.parameters().get_settled_anchor_end(self.get_current_slot());
-        let unknown = Vec::from_iter(sorted.iter().map(ListPosition::from).filter(|position| {
-            position.anchor_slot < settled_end && results[&position.report_hash].is_none()
-        }));
-        for page in unknown.chunks(MAX_REQUESTED_POSITIONS).filter(|_| mode == PollMode::Complete) {
-            let confirmed = Box::pin(self.select_confirmed(&epoch, page.to_vec())).await;
-            results.extend(confirmed.iter().map(|position| (position.report_hash, Some(true))));
-        }
-        Ok(guarantees.iter().map(|guarantee| results[&guarantee.report_hash()]).collect())
-    }
-
-    /// Keeps the `positions` whose shards two thirds of the validators deny. It needs no guarantees,
-    /// so it also decides reports that liars have invented.
-    pub(crate) async fn select_denied(
-        &self,
-        positions: BTreeSet<ListPosition>,
-    ) -> Result<BTreeSet<ListPosition>, Error> {
-        let mut denied = BTreeSet::new();
-        for page in Vec::from_iter(positions).chunks(MAX_REQUESTED_POSITIONS).map(Vec::from) {
-            let epoch = self.fetch_epochs_since(page[0].anchor_slot).await?;
-            let ask = async |validator, peer| {
-                let mut holdings = self.fetch_holdings(peer, &page, None).await.ok_or(None)?;
-                let predecessors = self.list_predecessors(&epoch, validator, page[0].anchor_slot);
-                let fetch = |predecessor| self.fetch_holdings(predecessor, &page, None);
-                for reply in join_all(predecessors.into_iter().map(fetch)).await {
-                    (holdings.iter_mut().zip(reply.into_iter().flatten()))
-                        .for_each(|(is_held, is_held_earlier)| *is_held |= is_held_earlier);
+    ) -> Result<BTreeMap<ListPosition, bool>, Error> {
+        guarantees.sort_by_key(|guarantee| ListPosition::from(guarantee));
+        let (parameters, mut results) = (self.parameters(), BTreeMap::new());
+        for page in guarantees.chunks(MAX_REQUESTED_POSITIONS) {
+            let epoch = self.fetch_epochs_since(page[0].anchor_slot()).await?;
+            let counts = self.count_holders(&epoch, page, mode).await;
+            for (guarantee, count) in page.iter().zip(counts.holder_counts) {
+                let is_held = count >= parameters.quorum();
+                if is_held || counts.answer_count - count >= parameters.two_thirds() {
+                    results.insert(guarantee.into(), is_held);
                 }
-                // The wait for stragglers starts after two thirds of successes, so a liar's claim
-                // must not count as one.
-                if holdings.contains(&true) { Err(Some(holdings)) } else { Ok(holdings) }
-            };
-            let deadline = Instant::now() + 2 * REQUEST_TIMEOUT;
-            let replies = self.recovery.ask_all(&epoch, MIN_STRAGGLER_WAIT, deadline, &ask);
-            let replies = replies.await.into_iter().flatten();
-            let replies =
-                Vec::from_iter(replies.filter_map(|reply| reply.map_or_else(identity, Some)));
-            for (index, &position) in page.iter().enumerate() {
-                let denial_count = replies.iter().filter(|holdings| !holdings[index]).count();
-                denied.extend((denial_count >= self.parameters().two_thirds()).then_some(position));
             }
         }
-        Ok(denied)
+        Ok(results)
     }
 
-    /// Keeps the `positions` of which more than a third of the validators have counted a quorum of holders.
-    async fn select_confirmed(
+    /// Counts the validators of `epoch` that hold `positions` themselves, also beyond a quorum.
+    pub(crate) async fn count_current_holders(
         &self,
         epoch: &Epoch,
-        positions: Vec<ListPosition>,
-    ) -> Vec<ListPosition> {
-        let ask = async |_, peer| self.call::<CheckCertified>(peer, &positions).await.map_err(drop);
+        positions: &Vec<ListPosition>,
+    ) -> HolderCounts {
+        let ask = async |_, peer| self.fetch_holdings(peer, positions, None).await.ok_or(());
         let deadline = Instant::now() + REQUEST_TIMEOUT;
-        let replies = self.recovery.ask_all(epoch, MIN_STRAGGLER_WAIT, deadline, &ask).await;
-        let replies = Vec::from_iter(replies.into_iter().flatten().flatten());
-        let is_confirmed = |index: usize| {
-            let confirmations = replies.iter().filter(|reply| reply.get(index) == Some(&true));
-            confirmations.count() >= self.parameters().confirmation_threshold()
-        };
-        (0..positions.len())
-            .filter(|&index| is_confirmed(index))
-            .map(|index| positions[index])
-            .collect()
+        let mut counts = HolderCounts::new(self.parameters().validator_count, positions.len());
+        for reply in self.recovery.ask_all(epoch, MIN_STRAGGLER_WAIT, deadline, &ask).await {
+            counts.add_reply(reply.and_then(Result::ok).as_deref());
+        }
+        counts
     }
 
-    async fn poll_holders(
+    /// Counts the indices that hold each of `page`, until more answers would decide nothing.
+    async fn count_holders(
         &self,
         epoch: &Epoch,
         page: &[VerifiedGuarantee],
         mode: PollMode,
-    ) -> Vec<Option<bool>> {
+    ) -> HolderCounts {
         let (parameters, quorum) = (self.parameters(), self.parameters().quorum());
         let positions = Vec::from_iter(page.iter().map(ListPosition::from));
         let summary = HoldingsRequest::new(page).filter(|summary| {
             page.len() >= MIN_SUMMARIZED_COUNT && summary.is_within_limit(parameters)
         });
-        let counts = watch::Sender::new(HolderCounts {
-            pending_count: parameters.validator_count.into(),
-            answer_count: 0,
-            holder_counts: vec![0; page.len()],
-        });
+        let counts = watch::Sender::new(HolderCounts::new(parameters.validator_count, page.len()));
         let ask = async |validator, peer| {
             let mut holdings = self.fetch_holdings(peer, &positions, summary.as_ref()).await;
             if let Some(holdings) = &mut holdings {
                 Box::pin(self.add_former_holdings(epoch, validator, page, holdings)).await;
             }
-            counts.send_modify(|counts| {
-                counts.pending_count = counts.pending_count.saturating_sub(1);
-                counts.answer_count += usize::from(holdings.is_some());
-                (counts.holder_counts.iter_mut().zip(holdings.iter().flatten()))
-                    .for_each(|(count, &is_held)| *count += usize::from(is_held));
-            });
+            counts.send_modify(|counts| counts.add_reply(holdings.as_deref()));
             holdings.map(drop).ok_or(())
         };
         let is_all_certified =
@@ -174,12 +126,7 @@ impl Client {
             () = wait_for_stragglers => {}
             _ = self.recovery.ask_all(epoch, timeout, started_at + timeout, &ask) => {}
         }
-        let HolderCounts { answer_count, holder_counts, .. } = &*counts.borrow();
-        let decide = |&count: &usize| match count >= quorum {
-            true => Some(true),
-            false => (answer_count - count >= parameters.two_thirds()).then_some(false),
-        };
-        holder_counts.iter().map(decide).collect()
+        counts.send_replace(HolderCounts::new(0, 0))
     }
 
     /// Sets those `holdings` of index `validator` that a replaced key has not handed over yet.

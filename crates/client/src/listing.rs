@@ -1,24 +1,25 @@
-//! Listing guarantees (CE 208 and 214).
+//! Lists guarantees: those of closed slots by the ledger's events, and the others by CE 208.
 
-use std::{collections::BTreeSet, ops::Range};
+use std::{cmp::Reverse, collections::BTreeSet, ops::Range};
 
 use coreguard_network::TrafficClass;
 use coreguard_protocol::{
-    CoreIndex, Epoch, PeerDetails, Slot, Statement, ValIndex, VerifiedGuarantee, Votes,
-    WorkReportHash,
+    CoreIndex, Epoch, PeerDetails, Slot, ValIndex, Validator, VerifiedGuarantee, WorkReportHash,
     messages::{
         GuaranteeKey, ListPosition, ListRequest, ListResponse, MAX_GUARANTEE_KEYS,
-        MAX_LISTED_GUARANTEES, SealScope,
+        MAX_LISTED_GUARANTEES,
     },
 };
-use coreguard_request::{
-    Fanout,
-    methods::ListGuarantees,
-    seals::{SealTally, SlotVotes},
-};
+use coreguard_request::{Fanout, methods::ListGuarantees};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 
 use crate::{Client, Error};
 
+/// A page of closed slots ends with the slot in which it has this many guarantees, of up to 50 KB each.
+pub(crate) const MAX_PAGE_LEN: usize = 2_048;
+pub(crate) const MAX_CONCURRENT_LISTINGS: usize = 8;
+/// The anchor slots of a page. Each empty page of closed slots doubles the next.
+const PAGE_SLOTS: Slot = 2_048;
 /// The validators that are asked in turn for listed guarantees, before a search.
 const MAX_COPIED_PEER_COUNT: usize = 4;
 /// A request for guarantees has this many times fewer keys than one that failed.
@@ -26,26 +27,68 @@ const RETRY_DIVISOR: usize = 8;
 /// A reply is cut at 1 MiB. One with fewer bytes of valid guarantees than this is not continued.
 const MIN_CONTINUED_REPLY_LEN: usize = 1 << 19;
 
-/// A merge of several validators' listings of one core.
+/// The first guarantees of a range of anchor slots. See [`Client::list_page`].
+#[derive(Clone, Debug)]
+pub struct ListedPage {
+    /// The guarantees, oldest first.
+    pub guarantees: Vec<VerifiedGuarantee>,
+    /// The anchor slots that remain to be listed, if any do.
+    pub remaining_slots: Option<Range<Slot>>,
+}
+
+impl ListedPage {
+    fn new(guarantees: Vec<VerifiedGuarantee>, remaining_slots: Range<Slot>) -> Self {
+        let remaining_slots = Some(remaining_slots).filter(|slots| !slots.is_empty());
+        Self { guarantees, remaining_slots }
+    }
+}
+
+/// A merge of several validators' listings.
 #[derive(Clone, Copy)]
 pub(crate) struct Listing<'a> {
     pub client: &'a Client,
-    pub core: CoreIndex,
-    /// Below the usual number of listers, the result may be incomplete.
+    pub epoch: &'a Epoch,
+    pub cores: &'a BTreeSet<CoreIndex>,
+    /// Below two thirds of the validators, the result may be incomplete.
     pub max_lister_count: usize,
     /// Selects positions to leave out.
     pub is_known: &'a (dyn Fn(&ListPosition) -> bool + Sync),
 }
 
 impl Listing<'_> {
-    pub async fn run(
+    /// Lists `anchor_slots` in steps of `slot_count`, until one has a guarantee.
+    pub async fn run_page(
         self,
-        epoch: &Epoch,
+        Range { mut start, end }: Range<Slot>,
+        slot_count: Slot,
+    ) -> Result<ListedPage, Error> {
+        while start < end {
+            let step_end = Some(start.saturating_add(slot_count).min(end));
+            let step_end = step_end.filter(|&slot| slot <= self.client.get_current_slot());
+            let guarantees = self.run(start..step_end.unwrap_or(end)).await?;
+            start = step_end.unwrap_or(end);
+            if !guarantees.is_empty() || start == end {
+                return Ok(ListedPage::new(guarantees, start..end));
+            }
+            // The slots that a jump of the clocks leaves out may be millions.
+            start = self.client.skip_empty_slots(self.epoch, start..end).await?;
+        }
+        Ok(ListedPage::new(Vec::new(), end..end))
+    }
+
+    pub async fn run(self, anchor_slots: Range<Slot>) -> Result<Vec<VerifiedGuarantee>, Error> {
+        let list_core = |&core: &CoreIndex| self.list_core(core, anchor_slots.clone());
+        let listings = stream::iter(Vec::from_iter(self.cores.iter().map(list_core)));
+        listings.buffer_unordered(MAX_CONCURRENT_LISTINGS).try_concat().boxed().await
+    }
+
+    async fn list_core(
+        self,
+        core: CoreIndex,
         anchor_slots: Range<Slot>,
     ) -> Result<Vec<VerifiedGuarantee>, Error> {
-        let Self { client, core, .. } = self;
+        let (client, parameters) = (self.client, self.client.parameters());
         client.check_core(core)?;
-        let parameters = client.parameters();
         let (slot, max_slots) =
             (client.get_current_slot(), ListRequest::get_max_core_slots(parameters));
         // Two thirds include an honest holder of every certified package.
@@ -56,7 +99,7 @@ impl Listing<'_> {
         while first_slot < anchor_slots.end.min(slot.saturating_add(2)) {
             let range = first_slot..anchor_slots.end.min(first_slot.saturating_add(max_slots));
             first_slot = range.end;
-            guarantees.extend(self.list_range(epoch, &mut listers, lister_count, range).await?);
+            guarantees.extend(self.list_range(core, &mut listers, lister_count, range).await?);
         }
         Ok(guarantees)
     }
@@ -64,12 +107,12 @@ impl Listing<'_> {
     /// Lists a range that fits one request, and removes validators that lie from `listers`.
     async fn list_range(
         &self,
-        epoch: &Epoch,
+        core: CoreIndex,
         listers: &mut Vec<ValIndex>,
         lister_count: usize,
         anchor_slots: Range<Slot>,
     ) -> Result<Vec<VerifiedGuarantee>, Error> {
-        let Self { client, core, is_known, .. } = *self;
+        let Self { client, epoch, is_known, .. } = *self;
         let Range { start: first_slot, end: end_slot } = anchor_slots;
         let mut request = ListRequest { first_slot, end_slot, core: Some(core), after: None };
         let mut guarantees = Vec::new();
@@ -115,13 +158,32 @@ impl Listing<'_> {
 impl Client {
     /// Returns the retained guarantees of `core` that are anchored in `anchor_slots`, oldest first.
     ///
-    /// Each is verified. Settled slots are listed from the validators' seals, and the others from
-    /// their listings. It fails unless two thirds of the validators answer for each slot.
+    /// Each is verified. Of a closed slot, it returns those that the ledger has certified or not yet
+    /// decided. Of an open slot, it returns those that any of two thirds of the validators list.
     pub async fn list_guarantees(
         &self,
         core: CoreIndex,
         anchor_slots: Range<Slot>,
     ) -> Result<Vec<VerifiedGuarantee>, Error> {
+        collect_pages(anchor_slots, |slots| self.list_page(core, slots).boxed()).await
+    }
+
+    /// Returns what the last known validators list, after [`Self::list_guarantees`] has failed with
+    /// [`Error::UnknownEpoch`]. They may have been replaced, so the result may be incomplete.
+    pub async fn list_known_guarantees(
+        &self,
+        core: CoreIndex,
+        anchor_slots: Range<Slot>,
+    ) -> Result<Vec<VerifiedGuarantee>, Error> {
+        collect_pages(anchor_slots, |slots| self.list_known_page(core, slots).boxed()).await
+    }
+
+    /// Returns the first few thousand guarantees of [`Self::list_guarantees`].
+    pub async fn list_page(
+        &self,
+        core: CoreIndex,
+        anchor_slots: Range<Slot>,
+    ) -> Result<ListedPage, Error> {
         let resolved_count = self.address_book.get_resolved_count();
         let result = Box::pin(self.list_retained(core, anchor_slots.clone())).await;
         if result.is_err() && self.address_book.has_resolved_since(resolved_count).await {
@@ -130,66 +192,56 @@ impl Client {
         result
     }
 
-    async fn list_retained(
+    /// Returns the first few thousand guarantees of [`Self::list_known_guarantees`].
+    pub async fn list_known_page(
         &self,
         core: CoreIndex,
         anchor_slots: Range<Slot>,
-    ) -> Result<Vec<VerifiedGuarantee>, Error> {
-        self.sync_clock().await;
-        self.check_core(core)?;
-        let (overtaken_ranges, mut first_slot) =
-            self.find_listed_anchors(anchor_slots.clone()).await?;
-        let (parameters, slot) = (self.parameters(), self.recovery.get_retention_slot());
-        let (settled_end, mut guarantees) = (parameters.get_settled_anchor_end(slot), Vec::new());
-        let listing =
-            Listing { client: self, core, max_lister_count: usize::MAX, is_known: &|_| false };
-        // The seal of an expired slot does not show whether its validator has compared that slot.
-        for range in overtaken_ranges {
-            guarantees.extend(listing.run(&*self.fetch_confirmed_epoch().await?, range).await?);
-        }
-        loop {
-            let settled_slots = first_slot..settled_end.min(anchor_slots.end);
-            let scope = SealScope::new(parameters, settled_slots, [core].into());
-            let (scope_end, is_empty) = (scope.anchor_slots.end, scope.anchor_slots.is_empty());
-            if !is_empty {
-                first_slot = self.list_sealed(scope, &mut guarantees).await?;
-            }
-            if is_empty || first_slot < scope_end {
-                break;
-            }
-        }
-        let epoch = self.fetch_confirmed_epoch().await?;
-        guarantees.extend(listing.run(&epoch, first_slot..anchor_slots.end).await?);
-        Ok(guarantees)
+    ) -> Result<ListedPage, Error> {
+        self.list_open_page(&*self.fetch_latest_epoch().await?, core, anchor_slots).await
     }
 
-    /// Returns the parts of `anchor_slots` that a listing covers: ascending ranges with the packages
-    /// that a jump of the network's time has overtaken, and [`Self::find_first_retained_anchor`].
-    pub async fn find_listed_anchors(
+    async fn list_retained(
         &self,
-        anchor_slots: Range<Slot>,
-    ) -> Result<(Vec<Range<Slot>>, Slot), Error> {
-        let first_retained = self.find_first_retained_anchor(anchor_slots.start).await?;
-        let (end_slot, mut ranges) = (first_retained.min(anchor_slots.end), Vec::new());
-        if anchor_slots.start >= end_slot {
-            return Ok((ranges, first_retained));
-        }
-        let (epoch, slot) =
-            (self.fetch_confirmed_epoch().await?, self.recovery.get_retention_slot());
-        let mut first_slot =
-            Box::pin(self.poll_stored_anchor(&epoch, slot)).await?.max(anchor_slots.start);
-        let mut max_len = self.parameters().get_expiry_slot(0);
-        while first_slot < end_slot {
-            // The slots that a jump leaves out are empty, and may be millions.
-            if end_slot - first_slot > max_len {
-                first_slot = Box::pin(self.skip_empty_slots(&epoch, first_slot..end_slot)).await?;
+        core: CoreIndex,
+        Range { mut start, end }: Range<Slot>,
+    ) -> Result<ListedPage, Error> {
+        self.check_core(core)?;
+        self.sync_clock().await;
+        let epoch = self.fetch_confirmed_epoch().await?;
+        // The validators' listings cover closed slots too, so they replace a ledger that has not started.
+        if let Ok(head) = self.fetch_ledger_head().await {
+            start = start.max(head.retained_start);
+            let mut slot_count = PAGE_SLOTS;
+            while start < end
+                && let slots = (start..start.saturating_add(slot_count).min(end))
+                && let Ok(decisions) = self.fetch_decisions_of(&[core], slots.clone()).await
+                && decisions.closed_end > start
+            {
+                start = decisions.find_page_end(slots, |_| false);
+                let positions = decisions.list_undropped(..ListPosition::from_slot(start));
+                let mut guarantees = self.copy_registered(&epoch, positions).await?;
+                // An invented entry may have the report hash of another core's package.
+                guarantees.retain(|guarantee| guarantee.core() == core);
+                if !guarantees.is_empty() {
+                    return Ok(ListedPage::new(guarantees, start..end));
+                }
+                slot_count = slot_count.saturating_mul(2);
             }
-            let range = first_slot..first_slot.saturating_add(max_len).min(end_slot);
-            // Doubling bounds the number of ranges that invented entries can cause.
-            (first_slot, max_len) = (range.end, max_len.saturating_mul(2));
-            ranges.extend((!range.is_empty()).then_some(range));
         }
-        Ok((ranges, first_retained))
+        self.list_open_page(&epoch, core, start..end).await
+    }
+
+    async fn list_open_page(
+        &self,
+        epoch: &Epoch,
+        core: CoreIndex,
+        anchor_slots: Range<Slot>,
+    ) -> Result<ListedPage, Error> {
+        let (cores, is_known) = (&[core].into(), &|_: &_| false);
+        let listing =
+            Listing { client: self, epoch, cores, max_lister_count: usize::MAX, is_known };
+        listing.run_page(anchor_slots, PAGE_SLOTS).await
     }
 
     /// Returns the first of `anchor_slots` in which any of two thirds lists a report, or else their end.
@@ -206,67 +258,17 @@ impl Client {
         Ok(first_positions.min().map_or(end_slot, |position| position.anchor_slot))
     }
 
-    /// Returns what the last known validators list, after [`Self::list_guarantees`] has failed with
-    /// [`Error::UnknownEpoch`]. They may have been replaced, so the result may be incomplete.
-    pub async fn list_known_guarantees(
+    /// As [`Self::copy_listed`], for positions from the ledger, which any validator of `epoch` may have.
+    pub(crate) async fn copy_registered(
         &self,
-        core: CoreIndex,
-        anchor_slots: Range<Slot>,
-    ) -> Result<Vec<VerifiedGuarantee>, Error> {
-        let listing =
-            Listing { client: self, core, max_lister_count: usize::MAX, is_known: &|_| false };
-        listing.run(&*self.fetch_latest_epoch().await?, anchor_slots).await
-    }
-
-    /// Lists the first slots of `scope` whose seals name every certified report, and returns their end.
-    async fn list_sealed(
-        &self,
-        scope: SealScope,
-        guarantees: &mut Vec<VerifiedGuarantee>,
-    ) -> Result<Slot, Error> {
-        let (parameters, cores) = (self.parameters(), scope.cores.clone());
-        let is_sufficient = |tally: &SealTally| {
-            tally.anchor_slots().all(|slot| {
-                let SlotVotes { unlisted, listed, .. } = tally.count_listing_votes(slot);
-                let is_known = |votes: &Votes| {
-                    votes.get_count(Statement::Held) + votes.get_count(Statement::Open)
-                        >= parameters.confirmation_threshold()
-                        || votes.is_uncertified(parameters)
-                };
-                unlisted.is_uncertified(parameters) && listed.values().all(is_known)
-            })
-        };
-        let tally = self.fetch_seals(scope, parameters.two_thirds(), is_sufficient).await?;
-        let (mut end_slot, mut positions) = (tally.anchor_slots().start, BTreeSet::new());
-        for anchor_slot in tally.anchor_slots() {
-            let SlotVotes { unlisted, listed, .. } = tally.count_listing_votes(anchor_slot);
-            if !unlisted.is_uncertified(parameters) {
-                break;
-            }
-            let candidates = listed.into_iter().filter(|(_, votes)| {
-                votes.has_honest_holder(parameters) || !votes.is_uncertified(parameters)
-            });
-            positions.extend(
-                candidates.map(|(report_hash, _)| ListPosition { anchor_slot, report_hash }),
-            );
-            end_slot = anchor_slot + 1;
-        }
-        let found = self.copy_sealed(&tally, positions).await?;
-        guarantees.extend(found.into_iter().filter(|guarantee| cores.contains(&guarantee.core())));
-        Ok(end_slot)
-    }
-
-    /// Returns the guarantees at those of `positions` that exist, in order.
-    pub(crate) async fn copy_sealed(
-        &self,
-        tally: &SealTally,
+        epoch: &Epoch,
         positions: BTreeSet<ListPosition>,
     ) -> Result<Vec<VerifiedGuarantee>, Error> {
-        let mut holders = Vec::from_iter(
-            positions.first().into_iter().flat_map(|&first| tally.list_holders(first)),
-        );
-        self.shuffle(&mut holders);
-        self.copy_listed(&holders, positions).await
+        let mut peers = Vec::from_iter(epoch.roster().validators.iter().map(Validator::to_peer));
+        self.shuffle(&mut peers);
+        peers
+            .sort_by_cached_key(|peer| Reverse(self.endpoint.get_peer_state(&peer.id).answered_at));
+        self.copy_listed(&peers, positions).await
     }
 
     /// Returns the first `page_count` pages that synced validators among `listers` send.
@@ -339,6 +341,19 @@ impl Client {
             })
             .collect())
     }
+}
+
+async fn collect_pages<F: Future<Output = Result<ListedPage, Error>>>(
+    anchor_slots: Range<Slot>,
+    list_page: impl Fn(Range<Slot>) -> F,
+) -> Result<Vec<VerifiedGuarantee>, Error> {
+    let (mut guarantees, mut remaining_slots) = (Vec::new(), Some(anchor_slots));
+    while let Some(slots) = remaining_slots {
+        let page = list_page(slots).await?;
+        guarantees.extend(page.guarantees);
+        remaining_slots = page.remaining_slots;
+    }
+    Ok(guarantees)
 }
 
 /// Returns how many of the first `keys` a reply with the guarantees `found` has answered.

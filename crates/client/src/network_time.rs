@@ -2,7 +2,12 @@
 //!
 //! Slots never repeat, so the network stays ahead of a time source that was once ahead itself.
 
-use std::{cmp::Reverse, slice, sync::Arc, time::Duration};
+use std::{
+    cmp::Reverse,
+    slice,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use coreguard_protocol::{
     ChainView, Epoch, EpochIndex, MAX_CLOCK_SKEW, PeerDetails, Reason, Slot, Validator,
@@ -45,9 +50,14 @@ impl Client {
                 claims = self.fetch_readings(&newest_epoch, SAMPLE_SIZE).await;
             }
         }
+        let has_answer = !claims.is_empty();
         claims.retain(|claim| self.is_floor_ahead(claim));
         let claims = Vec::from_iter(claims.iter().map(|claim| claim.floor));
-        !claims.is_empty() && self.follow_claimed_times(&claims).await
+        let has_moved = !claims.is_empty() && self.follow_claimed_times(&claims).await;
+        if has_answer {
+            self.ledger.has_compared_clock.store(true, Relaxed);
+        }
+        has_moved
     }
 
     fn is_floor_ahead(&self, reading: &Reading) -> bool {
@@ -123,14 +133,22 @@ impl Client {
     }
 
     /// Returns the first retained anchor slot from `anchor_slot` on. If the local clock calls
-    /// `anchor_slot` expired, the validators' floors decide. It fails if too few of them answer.
+    /// `anchor_slot` expired, the ledger's head decides. It fails if too few validators answer.
     pub async fn find_first_retained_anchor(&self, anchor_slot: Slot) -> Result<Slot, Error> {
         let (parameters, slot) = (self.parameters(), self.get_current_slot());
         if anchor_slot >= parameters.get_oldest_retained_anchor(slot) {
             return Ok(anchor_slot);
         }
-        let proven_slot = Box::pin(self.limit_to_floors(slot)).await?;
-        self.recovery.set_clock_lead(slot - proven_slot);
+        let proven_slot = match Box::pin(self.poll_ledger_head()).await {
+            // Release 0.3.0 has no ledger, and an upgrade changes its clients first.
+            Err(Error::LedgerUnavailable) if self.get_ledger_head().is_none() => {
+                Box::pin(self.limit_to_floors(slot)).await?
+            }
+            // An old head still proves an expiry.
+            Ok((head, Err(error))) if anchor_slot >= head.retained_start => return Err(error),
+            result => result?.0.get_retention_slot(parameters),
+        };
+        self.recovery.set_clock_lead(slot.saturating_sub(proven_slot));
         self.recovery.set_proven_slot(proven_slot);
         Ok(anchor_slot.max(parameters.get_oldest_retained_anchor(proven_slot)))
     }

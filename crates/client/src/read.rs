@@ -1,13 +1,17 @@
 //! Reading packages back: guarantees, bundles, segments, files and fresh receipts.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    ops::{Bound, Range, RangeBounds},
+    sync::Arc,
+    time::Duration,
+};
 
 use bytes::Bytes;
 use coreguard_coding::Exports;
 use coreguard_network::TrafficClass;
 use coreguard_protocol::{
     Package, Refusal, SEGMENT_LEN, SegmentTreeRoot, VerifiedBundle, VerifiedGuarantee,
-    VerifiedReceipt, messages::GuaranteeKey,
+    VerifiedReceipt, WorkReport, messages::GuaranteeKey,
 };
 use coreguard_recovery::{
     Error::{RootUnavailable, Unavailable},
@@ -15,6 +19,7 @@ use coreguard_recovery::{
 };
 use coreguard_refine::{BuiltinRefiner, Program, Refiner};
 use coreguard_runtime::{Pool, run_blocking};
+use futures::{FutureExt, future::BoxFuture};
 
 use crate::{
     Client, Error,
@@ -72,11 +77,19 @@ impl Client {
         &self,
         keys: &[GuaranteeKey],
     ) -> Result<Vec<Vec<VerifiedGuarantee>>, Error> {
+        self.look_up_with(|| self.recovery.find_guarantees(keys, TrafficClass::Reads).boxed()).await
+    }
+
+    /// As [`Self::look_up_keys`], with the lookup `find`.
+    pub(crate) async fn look_up_with<'a>(
+        &self,
+        find: impl Fn() -> BoxFuture<'a, Result<Vec<Vec<VerifiedGuarantee>>, coreguard_recovery::Error>>,
+    ) -> Result<Vec<Vec<VerifiedGuarantee>>, Error> {
         let mut has_checked_clock = false;
         loop {
             let epoch = self.fetch_latest_epoch().await?;
             let is_current = epoch.index() == self.get_current_epoch_index();
-            let found = self.recovery.find_guarantees(keys, TrafficClass::Reads).await;
+            let found = find().await;
             // Some validators keep a guarantee after the others have deleted their shards.
             if matches!(found, Err(Unavailable { .. }))
                 && !std::mem::replace(&mut has_checked_clock, true)
@@ -180,15 +193,33 @@ impl Client {
         guarantee: &VerifiedGuarantee,
         source: Source,
     ) -> Result<Bytes, Error> {
+        self.fetch_file_range(guarantee, .., source).await
+    }
+
+    /// As [`Self::fetch_file`], for the bytes in `range`. Of a published file, it fetches only the
+    /// segments that have those.
+    pub async fn fetch_file_range(
+        &self,
+        guarantee: &VerifiedGuarantee,
+        range: impl RangeBounds<u64>,
+        source: Source,
+    ) -> Result<Bytes, Error> {
+        let resolve = |file_len: usize| {
+            resolve_range(range, file_len as u64)
+                .map(|range| (range.start as usize, range.end as usize))
+        };
         let not_a_file = || Error::NotAFile(guarantee.package_hash());
         if may_have_program_input(guarantee) {
             let bundle = self.fetch_bundle(guarantee, source).await?;
-            let range = locate_program_input(bundle.package()).ok_or_else(not_a_file)?;
-            return Ok(bundle.encoded().slice(range));
+            let input = locate_program_input(bundle.package()).ok_or_else(not_a_file)?;
+            let (start, end) = resolve(input.len())?;
+            return Ok(bundle.encoded().slice(input).slice(start..end));
         }
-        let file_len = get_file_len(guarantee).ok_or_else(not_a_file)?;
-        let indices: Vec<u16> = (0..guarantee.export_count()).collect();
-        Ok(self.fetch_segments(guarantee, &indices, source).await?.slice(..file_len))
+        let (start, end) = resolve(get_file_len(guarantee).ok_or_else(not_a_file)?)?;
+        let indices =
+            Vec::from_iter((start / SEGMENT_LEN) as u16..end.div_ceil(SEGMENT_LEN) as u16);
+        let segments = self.fetch_segments(guarantee, &indices, source).await?;
+        Ok(segments.slice(start % SEGMENT_LEN..).slice(..end - start))
     }
 
     /// Asks the validators that now hold the shards of `guarantee` for a fresh receipt.
@@ -203,17 +234,8 @@ impl Client {
             self.skip_expired_anchors(guarantee.anchor_slot()).await;
             Ok(self.recovery.collect_certificate(guarantee, COLLECT_TIMEOUT).await?)
         };
-        let result = self.run_with_clock_sync(collect).await;
-        if let Err(Error::Recovery(coreguard_recovery::Error::Expired { .. })) = result
-            && let slot = guarantee.anchor_slot()
-            && let Ok((ranges, _)) =
-                Box::pin(self.find_listed_anchors(slot..slot.saturating_add(1))).await
-            && !ranges.is_empty()
-        {
-            return Err(Error::Overtaken(guarantee.package_hash()));
-        }
-        let certificate = result?;
-        let schedule = self.confirm_signers(guarantee, &certificate).await?;
+        let certificate = self.run_with_clock_sync(collect).await?;
+        let schedule = self.schedule.clone();
         let guarantee = guarantee.clone();
         Ok(run_blocking(Pool::Short, move || {
             VerifiedReceipt::new(&schedule, guarantee, certificate)
@@ -262,9 +284,33 @@ pub fn compute_file_root(file: &[u8]) -> Option<SegmentTreeRoot> {
 
 /// Returns the output of the package's only work item, if that is a successful `publish`.
 pub(crate) fn get_file_len(guarantee: &VerifiedGuarantee) -> Option<usize> {
-    let [digest] = &guarantee.report().results[..] else { return None };
+    get_output_len(guarantee.report())
+}
+
+/// As [`get_file_len`], for a report that need not be verified.
+pub(crate) fn get_output_len(report: &WorkReport) -> Option<usize> {
+    let [digest] = &report.results[..] else { return None };
     let file_len = u32::from_le_bytes(digest.result.as_ref().ok()?[..].try_into().ok()?) as usize;
-    let is_file = digest.code_hash == Program::Publish.code_hash()
-        && file_len.div_ceil(SEGMENT_LEN) == usize::from(guarantee.export_count());
+    let is_file = Program::from_code_hash(&digest.code_hash).is_some_and(Program::is_publishing)
+        && file_len.div_ceil(SEGMENT_LEN) == usize::from(report.package_spec.exports_count);
     is_file.then_some(file_len)
+}
+
+/// Returns the offsets of `range`, if it is within a file of `file_len` bytes.
+pub(crate) fn resolve_range(
+    range: impl RangeBounds<u64>,
+    file_len: u64,
+) -> Result<Range<u64>, Error> {
+    let start = match range.start_bound() {
+        Bound::Included(&start) => start,
+        Bound::Excluded(start) => start.saturating_add(1),
+        Bound::Unbounded => 0,
+    };
+    let end = match range.end_bound() {
+        Bound::Included(end) => end.saturating_add(1),
+        Bound::Excluded(&end) => end,
+        Bound::Unbounded => file_len.max(start),
+    };
+    let is_valid = start <= end && end <= file_len;
+    is_valid.then_some(start..end).ok_or(Error::InvalidRange { start, end, file_len })
 }

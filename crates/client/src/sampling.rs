@@ -1,22 +1,17 @@
-//! Counts the holders of a few retained packages (CE 208, 214 and 232).
+//! Counts the holders of a few retained packages (CE 208 and 232).
 
-use std::{collections::BTreeSet, ops::Range};
+use std::{cmp::Reverse, collections::BTreeSet, ops::Range, slice};
 
 use coreguard_protocol::{
     Epoch, MAX_CLOCK_SKEW, PeerDetails, Slot, ValIndex, VerifiedGuarantee,
-    messages::{ListPosition, ListRequest, ListResponse, SealScope, list_weakest_slots},
+    messages::{ListPosition, ListRequest, ListResponse, list_weakest_slots},
 };
-use coreguard_request::{
-    Fanout,
-    methods::{CheckShards, ListGuarantees},
-    seals::SealTally,
-};
+use coreguard_request::{Fanout, methods::ListGuarantees};
 use coreguard_runtime::Clock;
 use futures::future::join_all;
 use parking_lot::Mutex;
-use tokio::time::Instant;
 
-use crate::{Client, Error, NetworkStatus, client::REQUEST_TIMEOUT, status::MIN_STRAGGLER_WAIT};
+use crate::{Client, Error, NetworkStatus, decisions::Decision};
 
 const CONCURRENT_LISTER_COUNT: usize = 4;
 /// The packages that one sample tries, since some are expiring or have no certificate.
@@ -86,14 +81,14 @@ impl Client {
         if positions.is_empty() {
             return None;
         }
-        let answers = self.poll_holdings(epoch, &positions).await;
-        let count_holders = |index| answers.iter().filter(|is_held| is_held[index]).count();
-        let mut candidates = Vec::from_iter((0..positions.len()).map(count_holders).zip(positions));
+        let counts = self.count_current_holders(epoch, &positions).await;
+        let mut candidates = Vec::from_iter(counts.holder_counts.into_iter().zip(positions));
         candidates.retain(|&(holder_count, position)| {
-            holder_count >= parameters.quorum().min(answers.len())
+            holder_count >= parameters.quorum().min(counts.answer_count)
                 || status.slot >= parameters.get_decided_slot(position.anchor_slot)
         });
-        candidates.sort_unstable();
+        // A validator that is behind the ledger may refuse the whole request. It lacks the newest packages.
+        candidates.sort_unstable_by_key(|&(count, position)| (count, Reverse(position)));
         let take_sample = async |&(_, position): &(usize, ListPosition)| {
             let page_index = pages.iter().position(|page| page.contains(&position))?;
             self.sample_package(epoch, &listers[page_index], position).await
@@ -109,19 +104,10 @@ impl Client {
         lister: &PeerDetails,
         position: ListPosition,
     ) -> Option<(VerifiedGuarantee, usize)> {
-        let found = self.copy_listed(std::slice::from_ref(lister), [position].into()).await;
+        let found = self.copy_listed(slice::from_ref(lister), [position].into()).await;
         let guarantee = found.ok()?.pop()?;
-        let holder_count = self.count_holders(epoch, &guarantee).await?;
+        let holder_count = self.count_required_holders(epoch, &guarantee).await?;
         Some((guarantee, holder_count))
-    }
-
-    /// Returns, for each validator that answers, whether it holds its shard of each of `positions`.
-    async fn poll_holdings(&self, epoch: &Epoch, positions: &Vec<ListPosition>) -> Vec<Vec<bool>> {
-        let request = |_, peer| self.call::<CheckShards>(peer, positions);
-        let deadline = Instant::now() + REQUEST_TIMEOUT;
-        let answers = self.recovery.ask_all(epoch, MIN_STRAGGLER_WAIT, deadline, request).await;
-        let answers = answers.into_iter().flatten().flatten();
-        answers.filter(|is_held| is_held.len() == positions.len()).collect()
     }
 
     /// Returns the oldest anchor slot that is retained also by a validator whose clock is ahead.
@@ -149,32 +135,26 @@ impl Client {
     }
 
     /// Returns `None` if the count would not show whether certified data is at risk.
-    async fn count_holders(&self, epoch: &Epoch, guarantee: &VerifiedGuarantee) -> Option<usize> {
+    async fn count_required_holders(
+        &self,
+        epoch: &Epoch,
+        guarantee: &VerifiedGuarantee,
+    ) -> Option<usize> {
         let (parameters, position) = (self.parameters(), ListPosition::from(guarantee));
         let is_decided =
             self.get_current_slot() >= parameters.get_decided_slot(position.anchor_slot);
-        let answers = self.poll_holdings(epoch, &vec![position]).await;
-        if answers.is_empty() || position.anchor_slot < self.get_oldest_unexpiring_anchor() {
+        let counts = self.count_current_holders(epoch, &vec![position]).await;
+        if counts.answer_count == 0 || position.anchor_slot < self.get_oldest_unexpiring_anchor() {
             return None;
         }
-        let holder_count = answers.iter().filter(|is_held| is_held[0]).count();
-        if holder_count >= parameters.quorum() || holder_count == answers.len() {
+        let holder_count = counts.holder_counts[0];
+        if holder_count >= parameters.quorum().min(counts.answer_count) {
             return Some(holder_count);
         }
-        // A recent package may still be on its way to its holders.
-        (is_decided && !self.is_sealed_as_excluded(guarantee).await).then_some(holder_count)
-    }
-
-    /// A validator that has lost its disk denies a shard, but does not exclude the report.
-    async fn is_sealed_as_excluded(&self, guarantee: &VerifiedGuarantee) -> bool {
-        let (parameters, slot) = (self.parameters(), guarantee.anchor_slot());
-        let is_excluded = |tally: &SealTally| {
-            let votes = tally.count_votes(slot);
-            let report_votes = votes.listed.get(&guarantee.report_hash());
-            report_votes.unwrap_or(&votes.unlisted).is_excluded_by_two_thirds(parameters)
-        };
-        let scope = SealScope::new(parameters, slot..slot + 1, [guarantee.core()].into());
-        let tally = self.fetch_seals(scope, parameters.two_thirds(), is_excluded).await;
-        tally.is_ok_and(|tally| is_excluded(&tally))
+        // A recent package may still be on its way to its holders, and those of a pending one are silent.
+        let is_required = is_decided
+            && (self.look_up_decisions(slice::from_ref(guarantee)).await.get(&position))
+                .is_none_or(|decision| matches!(decision, Decision::Certified(_)));
+        is_required.then_some(holder_count)
     }
 }

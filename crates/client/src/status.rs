@@ -18,9 +18,7 @@ use tokio::{
     time::{Instant, timeout},
 };
 
-use crate::{
-    Client, Error, RequestError, client::REQUEST_TIMEOUT, retention::select_stored_anchor,
-};
+use crate::{Client, Error, RequestError, client::REQUEST_TIMEOUT};
 
 /// How long a poll of all validators waits for the last third, at least: a handshake and a request
 /// across the world.
@@ -193,17 +191,16 @@ impl Client {
         let epoch = self.fetch_epochs_since(oldest_anchor).await?;
         let slot = self.get_current_slot();
         let announcements = &OnceCell::new();
-        let fetch = |index, peer| {
+        let fetch = |index, _| {
             let validator = epoch.get_validator(index);
             async move {
                 self.dial_validator(validator, announcements).await;
-                let (status, repair, stored_anchor) = tokio::join!(
+                let (status, repair) = tokio::join!(
                     biased;
                     self.fetch_full_status(validator),
                     self.fetch_repair_status(validator),
-                    self.fetch_stored_anchor(peer, slot),
                 );
-                Ok((status?, repair.ok(), stored_anchor.ok()))
+                Ok((status?, repair.ok()))
             }
         };
         let deadline = Instant::now() + REQUEST_TIMEOUT;
@@ -211,12 +208,10 @@ impl Client {
         let fetch_replaced = |slots| self.fetch_replaced_validators(slots, slot, announcements);
         let (answers, mut replaced_validators) =
             tokio::join!(biased; answers, fetch_replaced(oldest_anchor..slot));
-        let stored_anchors = answers.iter().flatten().flatten().filter_map(|(.., anchor)| *anchor);
-        let stored_anchor = select_stored_anchor(self.parameters(), stored_anchors.collect());
         let (validators, versions, disconnected_peers, repair_statuses): (Vec<_>, _, _, _) =
             (answers.into_iter())
                 .map(|answer| match answer.unwrap_or(Err(RequestError::Timeout)) {
-                    Ok(((status, version, disconnected), repair, _)) => {
+                    Ok(((status, version, disconnected), repair)) => {
                         (Ok(status), version, disconnected, repair)
                     }
                     Err(error) => (Err(error), None, None, None),
@@ -234,8 +229,12 @@ impl Client {
         if may_be_behind && self.sync_clock().await {
             return Box::pin(self.poll_network_status()).await;
         }
-        // A jump of the network's time may have overtaken whole tenures.
-        if let Some(first_slot) = stored_anchor.filter(|&anchor| anchor < oldest_anchor) {
+        // After a halt or a jump of the network's time, the ledger retains earlier tenures too.
+        if silent_count < validators.len()
+            && let Ok(Ok(first_slot)) =
+                timeout(REQUEST_TIMEOUT, self.find_first_retained_anchor(0)).await
+            && first_slot < oldest_anchor
+        {
             self.fetch_epochs_since(first_slot).await?;
             self.address_book.set_stored_anchor(first_slot);
             // `AddressFetcher` reacts only to dials of tenures that are retained by their slots.
@@ -246,7 +245,7 @@ impl Client {
             });
             replaced_validators.extend(tokio::select! {
                 biased;
-                overtaken = fetch_replaced(first_slot..oldest_anchor) => overtaken,
+                earlier = fetch_replaced(first_slot..oldest_anchor) => earlier,
                 never = update_addresses => never,
             });
             replaced_validators.sort_by_key(|replaced| replaced.index);

@@ -68,7 +68,7 @@ impl PackageBuilder {
     }
 
     /// Starts a package that exports `file`, which [`Client::fetch_file`](crate::Client::fetch_file)
-    /// reads back.
+    /// reads back. Submissions give a large one the [transposed layout](Work::select_layout).
     pub fn publish(mut file: Bytes) -> Self {
         let extrinsic_len =
             file.len().div_ceil(MAX_FILE_EXTRINSIC_COUNT).max(MIN_FILE_EXTRINSIC_LEN);
@@ -197,7 +197,7 @@ impl PackageBuilder {
 /// A package within limits that is not yet bound to a network, core or slot.
 #[derive(Clone, Debug)]
 pub struct Work {
-    template: WorkPackage,
+    pub(crate) template: WorkPackage,
     pub(crate) extrinsics: Vec<Bytes>,
 }
 
@@ -219,6 +219,10 @@ impl Work {
     pub(crate) fn find_max_parent_index(&self) -> Option<u16> {
         let imports = self.template.import_specs().filter(|import| import.root == PARENT);
         imports.map(|import| import.index).max()
+    }
+
+    pub(crate) fn extrinsics_len(&self) -> usize {
+        self.extrinsics.iter().map(Bytes::len).sum()
     }
 
     pub(crate) fn export_count(&self) -> u16 {

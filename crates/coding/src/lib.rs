@@ -38,6 +38,7 @@ mod error_location;
 mod justification;
 mod matrix;
 mod merkle;
+mod overlap;
 mod package;
 mod parallel;
 mod reed_solomon;
@@ -51,6 +52,7 @@ pub use allocator::{Allocator, configure_allocator, configure_short_lived_alloca
 pub use blake2b::hash_many;
 pub use code::Code;
 pub use error::Error;
+pub use overlap::{MIN_OVERLAP_LEN, restore_overlap};
 pub use package::{EncodedPackage, ErasureTree, verify_encoding};
 pub use parallel::{count_threads, run_with_threads, run_workers, start_helper_threads};
 pub use rows::{BundleShards, SegmentShards};

@@ -1,7 +1,9 @@
 //! Headers and bodies.
 
+use std::time::Duration;
+
 use coreguard_protocol::{
-    EpochIndex, Hash, NetworkId, Public, RecordList, ScheduleRecord, Slot,
+    EpochIndex, Hash, NetworkId, Parameters, Public, RecordList, Schedule, ScheduleRecord, Slot,
     codec::{Decode, Encode},
 };
 
@@ -33,13 +35,18 @@ pub struct Header {
     pub closed_end: Slot,
     /// The first slot whose retention has not ended.
     pub retained_start: Slot,
+    /// The first slot whose second retention period has not ended. No retained package imports from
+    /// an earlier one.
+    pub history_start: Slot,
+    /// As in the [`Origin`]. It advances after a rollback to an earlier release that has deleted data.
+    pub complete_start: Slot,
     /// The epoch whose roster signs this block: that of its parent's time, or the schedule's last.
     pub voter_epoch: EpochIndex,
     /// The hash of the voters of the next block.
     pub next_voters_hash: Hash,
     /// The epoch after the last final schedule record.
     pub schedule_end_epoch: EpochIndex,
-    /// The hash chain of the schedule records since the first block.
+    /// The hash chain of all final schedule records.
     pub schedule_hash: Hash,
     /// The hash of the rest of the state.
     pub state_root: Hash,
@@ -50,9 +57,35 @@ pub struct Header {
 }
 
 impl Header {
-    /// Returns the SHA-256 hash that identifies the block.
+    /// Returns the SHA-256 hash that identifies the block. It has two levels, so that a contract needs
+    /// only three of the fields.
     pub fn compute_hash(&self) -> Hash {
-        hash_value(self)
+        hash_value(&(self.network_id, self.voter_epoch, self.events_root, hash_value(self)))
+    }
+
+    /// Returns the first retained slot of which no earlier release has deleted a package. Only from
+    /// there on does the lack of an event show that a package never had a receipt.
+    pub fn get_complete_start(&self) -> Slot {
+        self.retained_start.max(self.complete_start)
+    }
+
+    /// Returns the latest slot up to the block's own in which `retained_start` is the oldest retained
+    /// anchor. Halts and jumps of the clocks put it behind the block's time.
+    pub fn get_retention_slot(&self, parameters: &Parameters) -> Slot {
+        let slot = parameters.get_slot(Duration::from_millis(self.time_ms));
+        slot.min(parameters.get_expiry_slot(self.retained_start) - 1)
+    }
+
+    /// Returns the block's time, but at most the end of its voters' epoch. Retired keys can sign any
+    /// time, and that end is then in the past.
+    pub fn get_proven_time(&self, parameters: &Parameters) -> Duration {
+        let end_slot = parameters.get_epoch_start(self.voter_epoch.saturating_add(1));
+        Duration::from_millis(self.time_ms).min(parameters.get_slot_start(end_slot))
+    }
+
+    /// Returns whether the final records are those with which `schedule` starts.
+    pub fn has_records_of(&self, schedule: &Schedule) -> bool {
+        schedule.compute_chain_hash(self.schedule_end_epoch) == Some(self.schedule_hash)
     }
 
     /// Returns the key by which heads are compared.
@@ -75,10 +108,14 @@ pub struct Position {
 pub struct Origin {
     /// The record of the present epoch, or the last one. Its validators sign the first block.
     pub record: ScheduleRecord,
+    /// The hash chain of the records before it.
+    pub base_hash: Hash,
     /// The key that signs the record after it.
     pub authority: Public,
     /// The time up to which retention has elapsed.
     pub retention_time_ms: u64,
+    /// An earlier release may have deleted the packages before this slot, although they are retained.
+    pub complete_start: Slot,
 }
 
 /// What a leader chooses, apart from the times.
@@ -134,6 +171,6 @@ pub enum BlockError {
     Header,
     #[error("the certificate is not that of a quorum of the block's voters")]
     Certificate,
-    #[error("the snapshot's voters are not those that the schedule names")]
+    #[error("the snapshot's voters or records are not those of the schedule")]
     UnknownVoters,
 }

@@ -7,8 +7,9 @@ use std::sync::LazyLock;
 
 use blst::{Pairing, blst_fp12};
 use blstrs::{G1Affine, G1Projective, G2Affine, G2Projective, Scalar};
-use coreguard_protocol::{Seed, codec::Encode, memo::Memo};
+use coreguard_protocol::{Hash, Seed, codec::Encode, memo::Memo};
 use group::{Curve, CurveAffine, Group};
+use parking_lot::Mutex;
 use sha2::{Digest, Sha512};
 
 use crate::tree::hash_value;
@@ -22,6 +23,8 @@ pub type EncodedAggregate = [u8; 96];
 /// One voter's signature. It is uncompressed, because a square root per vote would cost a leader
 /// 50 ms for each certificate of 1,023.
 pub type EncodedVote = [u8; 192];
+/// The coordinates of a point of G1, which a contract cannot afford to decompress.
+pub type UncompressedKey = [u8; 96];
 /// The challenge and the response of a Schnorr proof, which takes a sixth of the time of a pairing check.
 pub type KeyProof = [[u8; 32]; 2];
 
@@ -29,8 +32,16 @@ fn hash_to_scalar(value: &impl Encode) -> Scalar {
     Scalar::from_be_bytes_mod_order(&Sha512::digest(value.encode()))
 }
 
-fn compute_challenge(context: &[u8], key: &EncodedKey, commitment: G1Projective) -> Scalar {
-    hash_to_scalar(&(b"coreguard_bls_proof", context, key, commitment.to_compressed()))
+/// Returns zeros for the identity, as the EVM does.
+pub fn encode_uncompressed(point: &G1Affine) -> UncompressedKey {
+    if point.is_identity().into() { [0; 96] } else { point.to_uncompressed() }
+}
+
+/// A contract repeats this, and has SHA-256 but no SHA-512.
+fn compute_challenge(context: &[u8], key: &G1Affine, commitment: G1Projective) -> Scalar {
+    let points = [key, &commitment.to_affine()].map(encode_uncompressed);
+    let hash = hash_value(&(b"coreguard_bls_proof", hash_value(&context), points));
+    Scalar::from_be_bytes_mod_order(&hash)
 }
 
 #[derive(Clone)]
@@ -43,10 +54,11 @@ impl SecretKey {
 
     /// Returns the public key, and the proof of its secret. The proof is valid only for `context`.
     pub fn prove_key(&self, context: &[u8]) -> (EncodedKey, KeyProof) {
-        let key = (G1Projective::generator() * self.0).to_compressed();
+        let key = (G1Projective::generator() * self.0).to_affine();
         let nonce = hash_to_scalar(&(b"coreguard_bls_nonce", self.0.to_bytes_be(), context));
         let challenge = compute_challenge(context, &key, G1Projective::generator() * nonce);
-        (key, [challenge, nonce + challenge * self.0].map(|scalar| scalar.to_bytes_be()))
+        let proof = [challenge, nonce + challenge * self.0].map(|scalar| scalar.to_bytes_be());
+        (key.to_compressed(), proof)
     }
 
     pub fn sign(&self, message: &HashedMessage) -> EncodedVote {
@@ -65,7 +77,7 @@ pub fn verify_key(key: &EncodedKey, proof: &KeyProof, context: &[u8]) -> Option<
     let [challenge, response] = proof.map(|bytes| Scalar::from_bytes_be(&bytes).into_option());
     let commitment = G1Projective::generator() * response? - point * challenge?;
     let is_zero = bool::from(G1Projective::from(point).is_identity());
-    (!is_zero && compute_challenge(context, key, commitment) == challenge?).then_some(point)
+    (!is_zero && compute_challenge(context, &point, commitment) == challenge?).then_some(point)
 }
 
 /// Returns a point of the curve. [`HashedMessage::is_signed`] checks the subgroup, once for a whole sum.
@@ -79,7 +91,7 @@ pub fn decode_aggregate(aggregate: &EncodedAggregate) -> Option<G2Affine> {
     G2Affine::from_compressed_unchecked(aggregate).into()
 }
 
-/// A message that has been mapped to G2. A voter signs and later verifies each message.
+/// A message that has been mapped to G2.
 pub struct HashedMessage {
     point: G2Affine,
 }
@@ -87,8 +99,16 @@ pub struct HashedMessage {
 impl HashedMessage {
     pub fn new(message: &[u8]) -> Self {
         static POINTS: Memo<G2Affine> = Memo::new(1 << 12);
+        // The aggregate of what a voter has just signed is the next thing that it verifies.
+        static LAST_POINT: Mutex<Option<(Hash, G2Affine)>> = Mutex::new(None);
+        let key = hash_value(&message);
+        if let Some((_, point)) = LAST_POINT.lock().filter(|(last_key, _)| *last_key == key) {
+            return Self { point };
+        }
         let hash = || G2Projective::hash_to_curve(message, CIPHERSUITE, &[]).to_affine();
-        Self { point: POINTS.get_pure(|| hash_value(&message), hash) }
+        let point = POINTS.get_pure(|| key, hash);
+        *LAST_POINT.lock() = Some((key, point));
+        Self { point }
     }
 
     /// Returns whether `signature` is that of the message by `key`. Both may be sums.

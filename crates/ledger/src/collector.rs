@@ -1,12 +1,18 @@
 //! Combines the signatures that a leader receives for one message.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use blstrs::{G1Affine, G1Projective, G2Affine, G2Projective};
 use coreguard_protocol::{Signature, SignedMessage, ValIndex, verify_signatures};
 use group::{Curve, Group};
 
-use crate::{Ballot, Certificate, Signatures, State, VoterSignature, Voters, bls, keys::Payload};
+use crate::{Signatures, VoterSignature, Voters, bls, keys::Payload, voters::aggregate_votes};
+
+/// How long a quorum that includes suspects waits for other voters. It is half of a round's timeout.
+const SUSPECT_DELAY: Duration = Duration::from_secs(1);
 
 /// A voter's index, BLS key and signature.
 type BlsVote = (ValIndex, G1Affine, G2Affine);
@@ -16,22 +22,44 @@ type BlsVote = (ValIndex, G1Affine, G2Affine);
 pub(crate) struct SignatureCollector {
     senders: BTreeSet<ValIndex>,
     unverified: Vec<(ValIndex, VoterSignature)>,
+    /// Those of suspects, which are verified only if the others do not suffice by `deferral_end`.
+    deferred: Vec<(ValIndex, VoterSignature)>,
+    deferral_end: Option<Duration>,
+    /// The voters whose BLS signatures were invalid, until the caller takes them.
+    pub invalid_indices: Vec<ValIndex>,
     bls_votes: Vec<BlsVote>,
     individual: BTreeMap<ValIndex, Signature>,
 }
 
 impl SignatureCollector {
-    pub fn add_signature(&mut self, index: ValIndex, signature: VoterSignature) {
+    pub fn add_signature(&mut self, index: ValIndex, signature: VoterSignature, is_suspect: bool) {
         if self.senders.insert(index) {
-            self.unverified.push((index, signature));
+            let queue = if is_suspect { &mut self.deferred } else { &mut self.unverified };
+            queue.push((index, signature));
         }
     }
 
-    /// Returns the certificate of `ballot`, once a quorum of the voters after `state` has signed it.
-    pub fn certify(&mut self, state: &State, ballot: Ballot) -> Option<Certificate> {
-        let signatures =
-            self.combine(state.voters(), &ballot.to_payload(), state.parameters().quorum())?;
-        Some(Certificate { ballot, signatures })
+    /// Returns when [`Self::combine_quorum`] should be called again without a new signature.
+    pub fn get_deadline(&self, now: Duration) -> Option<Duration> {
+        self.deferral_end.filter(|&end| end > now)
+    }
+
+    /// As [`Self::combine`], but it resorts to the signatures of suspects after a delay.
+    pub fn combine_quorum(
+        &mut self,
+        voters: &Voters,
+        payload: &Payload,
+        quorum: usize,
+        now: Duration,
+    ) -> Option<Signatures> {
+        self.combine(voters, payload, quorum).or_else(|| {
+            let total_count = self.count_verified() + self.unverified.len() + self.deferred.len();
+            if total_count < quorum || now < *self.deferral_end.get_or_insert(now + SUSPECT_DELAY) {
+                return None;
+            }
+            self.unverified.append(&mut self.deferred);
+            self.combine(voters, payload, quorum)
+        })
     }
 
     /// Returns all valid signatures, if there are at least `min_count`.
@@ -46,13 +74,10 @@ impl SignatureCollector {
         }
         self.verify_batch(voters, payload);
         (self.count_verified() >= min_count).then(|| {
-            let mut bitmap = vec![0; voters.get_count().div_ceil(8)];
-            for (index, ..) in &self.bls_votes {
-                bitmap[usize::from(index / 8)] |= 1 << (index % 8);
-            }
+            let votes = self.bls_votes.iter().map(|&(index, _, vote)| (index, vote));
             Signatures {
                 aggregate: (!self.bls_votes.is_empty())
-                    .then(|| (bitmap, sum_signatures(&self.bls_votes).to_compressed())),
+                    .then(|| aggregate_votes(voters.get_count(), votes)),
                 individual: self.individual.clone().into_iter().collect(),
             }
         })
@@ -97,6 +122,8 @@ impl SignatureCollector {
             let (left, right) = votes.split_at(votes.len() / 2);
             let is_left_valid = self.add_valid_votes(payload, left, false);
             self.add_valid_votes(payload, right, is_left_valid);
+        } else {
+            self.invalid_indices.push(votes[0].0);
         }
         false
     }

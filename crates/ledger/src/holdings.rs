@@ -11,6 +11,8 @@
 //! 4. **Inherit.** A successor neither seals nor denies what its predecessor may have assured.
 //! 5. **Loss.** Nor does a validator deny what it may have lost. It seals such a slot only once no
 //!    validator at all holds an unregistered report of it.
+//! 6. **Deletion.** Nor does it deny what an earlier release may have deleted. It seals such a slot only
+//!    once the head no longer calls it complete.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -43,6 +45,18 @@ pub enum Permission {
     Unknown,
 }
 
+impl Permission {
+    /// Returns what follows from `status` alone, if the ledger has decided the entry.
+    pub fn from_status(status: Status) -> Option<Self> {
+        match status {
+            Status::Certified => Some(Self::Granted),
+            Status::Dropped => Some(Self::Refused),
+            Status::Closed => Some(Self::IfCertified),
+            Status::Unregistered | Status::Pending => None,
+        }
+    }
+}
+
 /// What a validator knows of the shards that its index holds, as far as the ledger has not decided them.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Holdings {
@@ -64,8 +78,12 @@ pub struct Holdings {
     lost_end: Slot,
     /// No validator holds an unregistered report that is anchored before this slot.
     registered_end: Slot,
+    /// The store has deleted reports that are anchored before this slot, as expired.
+    deleted_end: Slot,
     /// The head's height when a quorum had no later one, or `None` before that.
     start_height: Option<Height>,
+    /// A slot that had begun before that poll ended.
+    start_slot: Slot,
     /// The height on which the last statement was made, and each core's first unsealed slot in it.
     seals: Option<(Height, Vec<Slot>)>,
 }
@@ -96,7 +114,9 @@ impl Default for Holdings {
             doubtful: BTreeSet::new(),
             lost_end: 0,
             registered_end: 0,
+            deleted_end: 0,
             start_height: None,
+            start_slot: 0,
             seals: None,
         }
     }
@@ -128,6 +148,20 @@ impl Holdings {
         (self.known_end, self.is_scanned) = (end_slot.min(self.overflow_start), true);
     }
 
+    /// Requires a new scan and the inherited entries again. A snapshot may be of another branch, which
+    /// has not decided the entries that [`Self::prune`] has forgotten.
+    pub(crate) fn forget_scan(&mut self) {
+        // The overflow voids a scan that is in progress.
+        (self.known_end, self.overflow_start) = (0, 0);
+        self.inherited = (self.term_start == 0).then(BTreeSet::new);
+    }
+
+    /// Notes that this key now has another index, whose shards a new scan must find.
+    pub fn forget_shards(&mut self) {
+        self.entries.clear();
+        (self.known_end, self.overflow_start) = (0, 0);
+    }
+
     /// Notes `entries` whose shards may have been assured, and are damaged. It must precede the
     /// [`Self::finish_scan`] of their slots.
     pub fn add_doubtful(&mut self, entries: impl IntoIterator<Item = Entry>) {
@@ -137,6 +171,20 @@ impl Holdings {
     /// Notes that unknown reports before `lost_end` may be lost, with the same order.
     pub fn add_loss(&mut self, lost_end: Slot) {
         self.lost_end = self.lost_end.max(lost_end);
+    }
+
+    /// Notes that the store has deleted the reports before `deleted_end`, with the same order.
+    pub fn set_deleted_end(&mut self, deleted_end: Slot) {
+        self.deleted_end = deleted_end;
+    }
+
+    /// Returns whether slots that `state` calls complete were deleted. Only an earlier release does that.
+    fn has_deleted(&self, state: &State) -> bool {
+        self.deleted_end > state.header().get_complete_start()
+    }
+
+    fn has_deleted_open_slot(&self, state: &State) -> bool {
+        self.has_deleted(state) && self.deleted_end > state.header().closed_end
     }
 
     /// Returns the end of the slots that a loss keeps this validator from sealing on `state`, if any.
@@ -151,6 +199,7 @@ impl Holdings {
             self.iterate_unsealing(state, core).next().is_none_or(|e| e.anchor_slot >= end_slot)
         };
         self.is_head_confirmed()
+            && !self.has_deleted_open_slot(state)
             && end_slot <= state.get_settled_end().min(self.known_end)
             && !self.needs_inherited(state)
             && (0..state.parameters().core_count()).all(is_core_registered)
@@ -189,6 +238,11 @@ impl Holdings {
         self.start_height.get_or_insert(state.header().height);
     }
 
+    /// Notes a slot that has begun before [`Self::confirm_head`].
+    pub fn set_start_slot(&mut self, slot: Slot) {
+        self.start_slot = slot;
+    }
+
     /// Returns whether [`Self::confirm_head`] was called.
     pub fn is_head_confirmed(&self) -> bool {
         self.start_height.is_some()
@@ -206,13 +260,16 @@ impl Holdings {
     pub fn request_assurance(&mut self, state: &State, entry: Entry, now: Duration) -> Permission {
         let (parameters, height) = (state.parameters(), state.header().height);
         let status = state.get_status(&entry);
-        match status {
-            Status::Certified => return Permission::Granted,
-            Status::Dropped => return Permission::Refused,
-            Status::Closed => return Permission::IfCertified,
-            Status::Unregistered | Status::Pending => self.add_entry(entry, now),
+        if let Some(permission) = Permission::from_status(status) {
+            return permission;
         }
+        self.add_entry(entry, now);
         let Some(start_height) = self.start_height else { return Permission::Unknown };
+        // A quorum had no block after this key's term had begun, as during an upgrade. Its predecessor
+        // can then have voted only in the first blocks, which counts as a fault of this index.
+        if height == 0 && self.term_start <= self.start_slot {
+            return Permission::Granted;
+        }
         // Until this key's term starts, its predecessor makes statements on heads that may be later.
         let is_term_final = is_record_final(state, self.term_start);
         let settled_end = parameters.get_settled_anchor_end(state.get_slot().max(self.term_start));
@@ -231,11 +288,13 @@ impl Holdings {
         }
     }
 
-    /// Rules 2 to 5. A voter makes one statement on each head.
+    /// Rules 2 to 6. A voter makes one statement on each head.
     pub fn draft_statement(&mut self, state: &State) -> StatementDraft {
         let (settled_end, cores) = (state.get_settled_end(), 0..state.parameters().core_count());
         let uninherited_end = if self.inherited.is_none() { self.term_start } else { 0 };
+        let has_deleted = self.has_deleted(state);
         let unknown_end = uninherited_end.max(self.get_unsealable_end(state).unwrap_or(0));
+        let unknown_end = if has_deleted { unknown_end.max(self.deleted_end) } else { unknown_end };
         let get_sealed_end = |core| {
             let is_unknown_open = state.get_core_summary(core).closed_end < unknown_end;
             match self.iterate_unsealing(state, core).next() {
@@ -249,12 +308,14 @@ impl Holdings {
             claims: [].into_iter().collect(),
             lagging_cores: sealed_ends.iter().map(|&end| end < settled_end).collect(),
             sealed_end: lagging_ends.min().unwrap_or_default(),
+            has_deleted,
         };
         self.seals =
             Some((state.header().height, statement.iterate_sealed_ends(settled_end).collect()));
 
         let is_deniable = |entry: &Entry| {
             (uninherited_end.max(self.lost_end)..settled_end).contains(&entry.anchor_slot)
+                && entry.anchor_slot >= self.deleted_end
                 && self.is_scanned
                 && !self.doubtful.contains(entry)
                 && !self.inherited.as_ref().is_some_and(|inherited| inherited.contains(entry))
@@ -297,13 +358,14 @@ impl Holdings {
             || !self.is_head_confirmed()
             || self.needs_inherited(state)
             || self.get_unsealable_end(state).is_some() && state.header().closed_end < term_end
+            || self.has_deleted_open_slot(state)
         {
             return None;
         }
         let is_earlier = |entry: &&Entry| entry.anchor_slot < term_end;
         let (lost, candidates): (Vec<_>, Vec<_>) = (state.iterate_entries(..).filter(is_earlier))
             .filter(|entry| is_undecided(state, entry))
-            .partition(|entry| entry.anchor_slot < self.lost_end);
+            .partition(|entry| entry.anchor_slot < self.lost_end.max(self.deleted_end));
         let known =
             self.entries.keys().chain(self.inherited.iter().flatten()).chain(&self.doubtful);
         let entries = known.filter(is_earlier).copied().chain(lost).collect();

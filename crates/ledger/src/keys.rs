@@ -1,14 +1,25 @@
 //! A voter's secret keys, and the announcement of its BLS key.
 
-use std::sync::OnceLock;
+use std::{collections::BTreeSet, sync::OnceLock};
 
 use blstrs::G1Affine;
 use coreguard_protocol::{
-    NetworkId, Public, Seed, Signature, SignedMessage, SigningKey,
+    Hash, NetworkId, Public, Seed, Signature, SignedMessage, SigningKey,
     codec::{Decode, Encode},
 };
+use parking_lot::Mutex;
 
-use crate::bls::{self, EncodedKey, EncodedVote, HashedMessage, KeyProof};
+use crate::{
+    bls::{self, EncodedKey, EncodedVote, HashedMessage, KeyProof},
+    tree::hash_value,
+};
+
+/// Two rosters of the largest network.
+const MAX_VERIFIED_COUNT: usize = 2_048;
+
+/// The hashes of valid announcements, each with its network ID. Checking those of 1,023 voters takes
+/// 0.4 s, so on a busy host each round of the first block would otherwise time out like the last.
+static VERIFIED_HASHES: Mutex<BTreeSet<Hash>> = Mutex::new(BTreeSet::new());
 
 /// A validator's own claim to a BLS key. It needs no authority, because a false one harms only
 /// its signer.
@@ -27,11 +38,21 @@ fn get_key_context(network_id: &NetworkId, validator: Public) -> Vec<u8> {
 
 impl KeyAnnouncement {
     pub(crate) fn verify(self, network_id: &NetworkId) -> Option<VoterKey> {
+        let hash = hash_value(&(network_id, &self));
+        if VERIFIED_HASHES.lock().contains(&hash) {
+            return self.trust();
+        }
         let Self { validator: signer, key, proof, signature } = self;
         let context = get_key_context(network_id, signer);
         let message = [&context[..], &key].concat();
         SignedMessage { signer, message, signature }.is_valid().then_some(())?;
-        Some(VoterKey { point: bls::verify_key(&key, &proof, &context)?, announcement: self })
+        let point = bls::verify_key(&key, &proof, &context)?;
+        let mut hashes = VERIFIED_HASHES.lock();
+        if hashes.len() == MAX_VERIFIED_COUNT {
+            hashes.clear();
+        }
+        hashes.insert(hash);
+        Some(VoterKey { point, announcement: self })
     }
 
     /// As [`Self::verify`], for an announcement from this validator's own disk.
@@ -48,8 +69,10 @@ pub(crate) struct VoterKey {
 }
 
 impl VoterKey {
-    pub fn get_encoded_key(&self) -> EncodedKey {
-        self.announcement.key
+    /// Returns the hash of the context of the key's proof, and that proof.
+    pub fn export_proof(&self, network_id: &NetworkId) -> [Hash; 3] {
+        let KeyAnnouncement { validator, proof: [challenge, response], .. } = self.announcement;
+        [hash_value(&get_key_context(network_id, validator)), challenge, response]
     }
 }
 
@@ -114,5 +137,19 @@ impl VoterSecret {
             true => VoterSignature::Bls(Box::new(self.bls.sign(payload.get_hashed()))),
             false => VoterSignature::Ed25519(self.sign_ed25519(payload)),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn verified_announcement_vouches_for_no_other_network_or_proof() {
+        let announcement = VoterSecret::new(&[1; 32].into()).announce_key(&[2; 32]);
+        let [first, second] = [(); 2].map(|()| announcement.clone().verify(&[2; 32]).unwrap());
+        assert_eq!(first.point, second.point);
+        assert!(announcement.clone().verify(&[3; 32]).is_none());
+        assert!(KeyAnnouncement { proof: [[0; 32]; 2], ..announcement }.verify(&[2; 32]).is_none());
     }
 }

@@ -9,9 +9,11 @@
 //! | [`Snapshot`] | A whole state, and its verification |
 //! | [`CoreHistory`] | Queries and proofs of one core's events |
 
+mod authority_block;
 mod block;
 mod bls;
 mod collector;
+mod common;
 mod compact;
 mod entry;
 mod event;
@@ -28,6 +30,7 @@ mod tree;
 mod vote;
 mod voters;
 
+pub use authority_block::{AuthorityUpdate, VoterLock};
 pub use block::{
     Block, BlockError, Body, CertifiedBlock, Header, MAX_AGGREGATED_STATEMENTS, MAX_BLOCK_RECORDS,
     MAX_LISTED_ENTRIES, MAX_STATEMENTS_LEN, Origin, Position,
@@ -36,8 +39,11 @@ pub use compact::CompactBlock;
 pub use entry::{Entry, Status};
 pub use event::{Event, EventKind};
 pub use history::{
-    CoreHistory, EventProof, EventRange, EventSource, EventTrees, InvalidProof, Outcome,
-    RangeProof, SlotEvents, Span, SummaryProof,
+    Certification, CertifiedHeader, CoreEvents, CoreHistory, EventProof, EventRange, EventSource,
+    EventTrees, EvmVoters, FinalityProof, InvalidProof, MAX_READ_ENTRIES, MAX_READ_EVENTS,
+    MAX_READ_RANGES, MAX_READ_REPLY_LEN, MAX_READ_WAIT_MS, Outcome, ProofError, RangeAnswer,
+    RangeProof, RangeQuery, RangeStart, Read, ReadAnswer, ReadQuery, ReadReply, SlotEvents, Span,
+    SummaryProof, VerifiedFinality, VoterKeys,
 };
 pub use holdings::{Holdings, InheritedDraft, MAX_INHERITED_COUNT, Permission, StatementDraft};
 pub use keys::{KeyAnnouncement, VoterSecret, VoterSignature};

@@ -104,11 +104,13 @@ pub(crate) fn select_entries(
         MAX_LISTED_ENTRIES,
         backlog.into_iter().chain(interleave(&due)).chain(interleave(&recent)),
     );
+    // Voters differ on one core's entries together, which then form few runs of their statements.
+    list.entries.sort_by_key(|entry| entry.core);
     list.entries
 }
 
 /// Returns the list of `draft` if `groups` would have decided more than the part that fits a block.
-/// Guarantors can cause that in every block, by sending each report to other voters. So this list has
+/// Voters that lack different shards on many cores can cause that in every block. So this list has
 /// only entries that `groups` decide, most unanimous first, and as many as keep the next statements short.
 pub(crate) fn select_retries(draft: &Draft, groups: &[StatementGroup]) -> Vec<Entry> {
     let (listed, tally) =

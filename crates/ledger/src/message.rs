@@ -1,7 +1,7 @@
 //! What validators send each other in the rounds. The transport authenticates the sender.
 
 use coreguard_protocol::{
-    Hash, Signature,
+    Hash, Signature, ValIndex,
     codec::{Decode, Encode},
 };
 
@@ -42,6 +42,12 @@ pub enum Message {
     GetBlock(Hash),
     /// The reply to [`Self::GetBlock`].
     Block(Box<Block>),
+    /// From a leader that has many different statements, and asks for signatures of this weaker one.
+    GetSignature(Box<Statement>),
+    /// The reply to [`Self::GetSignature`], from a voter whose own statement implies that one.
+    Signature(VoterSignature),
+    /// From a leader, which has found invalid BLS signatures of the voters at these indices.
+    Suspects(Vec<ValIndex>),
 }
 
 /// A statement with two signatures, of which the leader uses the one that is cheaper to verify.

@@ -7,7 +7,7 @@ use coreguard_protocol::{
     codec::{Decode, Encode},
 };
 
-use crate::{CertifiedBlock, Entry, Envelope, Position, Snapshot};
+use crate::{AuthorityUpdate, CertifiedBlock, Entry, Envelope, Position, Read, Snapshot};
 
 /// The longest request, which is a whole block with the record of its origin.
 pub const MAX_REQUEST_LEN: usize = 4 << 20;
@@ -36,6 +36,14 @@ pub enum Request {
     CheckRegistered(Slot),
     /// The reply has an optional [`EventRange`](crate::EventRange) for each query.
     GetEvents(Vec<EventQuery>),
+    /// The only request that a client may send. The reply is a [`ReadReply`](crate::ReadReply).
+    Read(Read),
+    /// From the authority. The reply is a [`VoterLock`](crate::VoterLock).
+    GetLock,
+    /// From the authority: its blocks after the head. The reply is empty.
+    Recover(Vec<Arc<CertifiedBlock>>),
+    /// The reply is the acceptor's [`Position`] and the hash of its head.
+    GetHeadHash,
 }
 
 /// Asks for up to `max_count` events of `core` that directly precede the index `end`.
@@ -54,6 +62,8 @@ pub enum Update {
     Blocks(Vec<Arc<CertifiedBlock>>),
     /// The peer no longer has those blocks, or its chain does not have that head.
     Snapshot(Box<Snapshot>),
+    /// As `Snapshot`, while the head is an authority block.
+    Authority(Arc<AuthorityUpdate>),
 }
 
 /// The result of [`Holdings::list_assurable`](crate::Holdings::list_assurable).

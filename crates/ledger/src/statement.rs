@@ -8,7 +8,7 @@ use coreguard_protocol::{
 };
 use jam_codec::Compact;
 
-use crate::{Signatures, keys::Payload};
+use crate::{Signatures, State, keys::Payload};
 
 /// What a voter says about one entry.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode)]
@@ -69,6 +69,8 @@ pub struct Statement {
     pub lagging_cores: Runs<bool>,
     /// The first slot that is not sealed on the lagging cores.
     pub sealed_end: Slot,
+    /// Whether an earlier release has deleted data of a slot that the head calls complete.
+    pub has_deleted: bool,
 }
 
 impl Statement {
@@ -78,6 +80,18 @@ impl Statement {
 
     pub(crate) fn is_well_formed(&self, entry_count: usize, core_count: CoreIndex) -> bool {
         self.claims.has_len(entry_count) && self.lagging_cores.has_len(core_count.into())
+    }
+
+    /// Returns whether `other` is a statement on `head` that claims and seals no more than this one.
+    pub fn implies(&self, other: &Self, head: &State) -> bool {
+        let settled_end = head.get_settled_end();
+        let mut claims = self.claims.iterate_values().zip(other.claims.iterate_values());
+        let mut ends =
+            self.iterate_sealed_ends(settled_end).zip(other.iterate_sealed_ends(settled_end));
+        other.is_well_formed(head.get_listed_entries().len(), head.parameters().core_count())
+            && claims.all(|(claim, other_claim)| [claim, Claim::Unknown].contains(&other_claim))
+            && ends.all(|(end, other_end)| other_end <= end)
+            && (self.has_deleted || !other.has_deleted)
     }
 
     /// Iterates over each core's first unsealed slot, on a head whose first unsettled one is `settled_end`.
@@ -103,20 +117,23 @@ pub(crate) struct Tally {
     pub claims: Vec<Claim>,
     /// For each core, the first slot that fewer than two thirds seal.
     pub sealed_ends: Vec<Slot>,
+    /// Whether more than a third state [`Statement::has_deleted`].
+    pub has_deleted: bool,
 }
 
 impl Tally {
-    /// `groups` must be well formed, and have no voter twice.
-    pub fn new(
-        groups: &[StatementGroup],
+    /// Each of `statements` must be well formed, and has the number of its voters.
+    pub fn new<'a>(
+        statements: impl IntoIterator<Item = (&'a Statement, usize)>,
         parameters: &Parameters,
         entry_count: usize,
         settled_end: Slot,
     ) -> Self {
         let mut claim_counts = vec![[0; 3]; entry_count];
         let mut seal_counts = vec![BTreeMap::<Slot, usize>::new(); parameters.core_count().into()];
-        for StatementGroup { statement, signatures } in groups {
-            let voter_count = signatures.iterate_signers().count();
+        let mut deleter_count = 0;
+        for (statement, voter_count) in statements {
+            deleter_count += if statement.has_deleted { voter_count } else { 0 };
             for (counts, claim) in claim_counts.iter_mut().zip(statement.claims.iterate_values()) {
                 counts[claim as usize] += voter_count;
             }
@@ -147,6 +164,7 @@ impl Tally {
         Self {
             claims: claim_counts.into_iter().map(decide_claim).collect(),
             sealed_ends: seal_counts.into_iter().map(find_sealed_end).collect(),
+            has_deleted: deleter_count >= parameters.confirmation_threshold(),
         }
     }
 }

@@ -31,7 +31,7 @@ pub struct Ballot {
 
 impl Ballot {
     pub(crate) fn to_payload(self) -> Payload {
-        Payload::new(&(b"coreguard_ledger_vote", self))
+        Payload::new(&(b"coreguard_ledger_ballot", self))
     }
 }
 
@@ -46,12 +46,7 @@ pub struct Certificate {
 impl Certificate {
     /// Returns whether more than two thirds of `voters` have signed the ballot.
     pub fn is_valid(&self, voters: &Voters) -> bool {
-        self.is_valid_for_payload(voters, &self.ballot.to_payload())
-    }
-
-    /// `payload` must be that of the ballot.
-    pub(crate) fn is_valid_for_payload(&self, voters: &Voters, payload: &Payload) -> bool {
         3 * self.signatures.iterate_signers().count() > 2 * voters.get_count()
-            && voters.are_signatures_valid(&[(payload, &self.signatures)])
+            && voters.are_signatures_valid(&[(&self.ballot.to_payload(), &self.signatures)])
     }
 }

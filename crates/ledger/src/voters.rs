@@ -2,13 +2,14 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use blstrs::{G1Affine, G1Projective};
+use blstrs::{G1Affine, G1Projective, G2Affine, G2Projective};
 use coreguard_protocol::{
     Hash, Public, Roster, Signature, SignedMessage, ValIndex,
     codec::{Decode, Encode},
     verify_signatures,
 };
 use group::Group;
+use sha2::{Digest, Sha256};
 
 use crate::{
     bls::{self, EncodedAggregate},
@@ -38,8 +39,27 @@ impl Signatures {
     }
 }
 
+/// Returns the value of [`Signatures::aggregate`] for `votes`.
+pub(crate) fn aggregate_votes(
+    voter_count: usize,
+    votes: impl Iterator<Item = (ValIndex, G2Affine)>,
+) -> (Vec<u8>, EncodedAggregate) {
+    let (mut bitmap, mut sum) = (vec![0; voter_count.div_ceil(8)], G2Projective::identity());
+    for (index, vote) in votes {
+        bitmap[usize::from(index / 8)] |= 1 << (index % 8);
+        sum += vote;
+    }
+    (bitmap, sum.to_compressed())
+}
+
 fn get_bit(bitmap: &[u8], index: ValIndex) -> bool {
     bitmap[usize::from(index / 8)] >> (index % 8) & 1 == 1
+}
+
+/// Returns 96 bytes for each key, which are zero if it is missing.
+fn encode_keys(keys: &[Option<G1Affine>]) -> Vec<u8> {
+    let encode_key = |key: &Option<_>| key.as_ref().map_or([0; 96], bls::encode_uncompressed);
+    Vec::from_iter(keys.iter().map(encode_key)).into_flattened()
 }
 
 /// The validators of one roster, with their listed BLS keys.
@@ -49,18 +69,21 @@ pub struct Voters {
     indices: BTreeMap<Public, ValIndex>,
     keys: Vec<Option<G1Affine>>,
     key_sum: G1Projective,
+    /// The hash of the Ed25519 keys.
+    pub(crate) validators_hash: Hash,
     hash: Hash,
 }
 
 impl Voters {
     pub(crate) fn new(roster: Arc<Roster>, table: &KeyTable) -> Self {
         let validators = Vec::from_iter(roster.validators.iter().map(|entry| entry.ed25519));
-        let listed = Vec::from_iter(validators.iter().map(|validator| table.get(validator)));
-        let keys = Vec::from_iter(listed.iter().map(|key| key.map(|key| key.point)));
-        let encoded = Vec::from_iter(listed.iter().map(|key| key.map(VoterKey::get_encoded_key)));
+        let keys =
+            Vec::from_iter(validators.iter().map(|validator| Some(table.get(validator)?.point)));
+        let validators_hash = hash_value(&validators);
         Self {
             key_sum: keys.iter().flatten().fold(G1Projective::identity(), |sum, key| sum + key),
-            hash: hash_value(&(&validators, encoded)),
+            hash: Sha256::digest([&validators_hash[..], &encode_keys(&keys)].concat()).into(),
+            validators_hash,
             indices: validators.into_iter().zip(0..).collect(),
             keys,
             roster,
@@ -90,6 +113,10 @@ impl Voters {
     /// Returns the number of voters that have a listed BLS key.
     pub fn count_listed_keys(&self) -> usize {
         self.keys.iter().flatten().count()
+    }
+
+    pub(crate) fn encode_keys(&self) -> Vec<u8> {
+        encode_keys(&self.keys)
     }
 
     pub(crate) fn get_count(&self) -> usize {

@@ -12,7 +12,8 @@ use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    EndpointConfig, Error, PeerDetails, PeerId, Result, Stream, TrafficClass,
+    CallSet, EndpointConfig, Error, IncomingCall, PeerDetails, PeerId, Result, Stream,
+    TrafficClass,
     batch::MAX_STREAM_LEN,
     engine::{Engine, EngineHandle, StreamKey, run_driver},
     interceptor::{Interception, Interceptor},
@@ -133,6 +134,12 @@ impl Endpoint {
         self.engine.lock().set_validators(validators);
     }
 
+    /// Makes the connections of the outsider `peer` the last to be closed for new ones. That holds for
+    /// the peers of the latest calls, up to half of [`OutsiderLimits::max_connections`](crate::OutsiderLimits).
+    pub fn reserve_connection(&self, peer: PeerId) {
+        self.engine.lock().reserve_connection(peer);
+    }
+
     /// Makes `peer` be dialed at `address`, whichever address a caller gives. `None` undoes that.
     pub fn override_address(&self, peer: PeerId, address: Option<SocketAddr>) {
         self.engine.lock().override_address(peer, address);
@@ -204,6 +211,24 @@ impl Endpoint {
         Some(Incoming { peer, is_validator: accepted.is_validator, kind, stream })
     }
 
+    /// Returns an empty set of calls of the stream kind `kind`.
+    pub fn create_call_set(&self, kind: u8) -> CallSet {
+        CallSet::new(self.engine.clone(), self.interceptor.clone(), kind)
+    }
+
+    /// Waits for at least one call and returns all, or `None` once the endpoint is closed. Only
+    /// validators can call, and each can have 16 calls unanswered.
+    pub async fn accept_calls(&self) -> Option<Vec<IncomingCall>> {
+        let calls = poll_fn(|context| self.engine.lock().poll_accept_calls(context)).await?;
+        let wrap = |call| IncomingCall::new(self.engine.clone(), self.interceptor.clone(), call);
+        Some(calls.into_iter().map(wrap).collect())
+    }
+
+    /// Returns whether the validator `peer` is connected, and runs a later release than 0.3.0.
+    pub fn is_current_release(&self, peer: &PeerId) -> bool {
+        self.engine.lock().has_calls(peer)
+    }
+
     /// Returns the state of the connection that [`Endpoint::open`] would use for `peer`.
     pub fn get_peer_state(&self, peer: &PeerId) -> PeerState {
         self.engine.lock().get_peer_state(peer)
@@ -213,6 +238,21 @@ impl Endpoint {
     pub fn list_peer_states(&self, peers: &[PeerId]) -> Vec<PeerState> {
         let engine = self.engine.lock();
         peers.iter().map(|peer| engine.get_peer_state(peer)).collect()
+    }
+
+    /// Returns the rate at which data can be sent to all of `peers` together. Only their paths show a
+    /// slow uplink to an endpoint that sends to few peers.
+    pub fn estimate_rate_mbit(&self, peers: impl IntoIterator<Item = PeerId>) -> u32 {
+        let (send_rate_mbit, engine) = (self.get_send_rate_mbit(), self.engine.lock());
+        let rates = peers.into_iter().filter_map(|peer| engine.get_path_rate(&peer));
+        let total_rate = rates.reduce(|total, rate| total + rate);
+        total_rate
+            .map_or(send_rate_mbit, |rate| send_rate_mbit.min((rate / 125_000.0).ceil() as u32))
+    }
+
+    /// Lists the peers that are unreachable, each with the time at which it became so.
+    pub fn list_unreachable_peers(&self) -> Vec<(PeerId, tokio::time::Instant)> {
+        self.engine.lock().list_unreachable_peers()
     }
 
     /// Returns the address at which `peer` is connected, or else the one that overrides its callers'.

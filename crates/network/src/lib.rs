@@ -7,6 +7,7 @@
 
 mod ack_delay;
 mod batch;
+mod calls;
 mod config;
 mod congestion;
 mod endpoint;
@@ -25,6 +26,7 @@ mod socket;
 mod stream;
 mod tls;
 
+pub use calls::{CallOutcome, CallSet, IncomingCall};
 pub use config::{EndpointConfig, OutsiderLimits, Role, get_transfer_time};
 pub use endpoint::{Endpoint, EndpointStats, Incoming, PeerState};
 pub use engine::SHORT_QUEUE_BYTES;

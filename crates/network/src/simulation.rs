@@ -114,6 +114,8 @@ struct State {
     cuts: BTreeSet<(SocketAddr, SocketAddr)>,
     /// Added to the delay of the source's link, by source and destination.
     path_delays: BTreeMap<(SocketAddr, SocketAddr), Duration>,
+    /// The bottleneck of a path and when it is free, by source and destination.
+    path_links: BTreeMap<(SocketAddr, SocketAddr), (Link, Instant)>,
     /// The source port of each flow that has carried a datagram, by source and destination host.
     source_ports: BTreeMap<(SocketAddr, SocketAddr), u16>,
     rng: ChaCha8Rng,
@@ -140,6 +142,7 @@ impl Network {
             hosts: BTreeMap::new(),
             cuts: BTreeSet::new(),
             path_delays: BTreeMap::new(),
+            path_links: BTreeMap::new(),
             source_ports: BTreeMap::new(),
             rng,
             sequence: 0,
@@ -188,6 +191,12 @@ impl Network {
     /// Adds `delay` to every datagram from host `from` to host `to`.
     pub fn set_path_delay(&self, from: u16, to: u16, delay: Duration) {
         self.0.lock().path_delays.insert((get_address(from), get_address(to)), delay);
+    }
+
+    /// Limits the path from host `from` to host `to` to `mbit` Mbit/s, behind a default queue.
+    pub fn set_path_rate(&self, from: u16, to: u16, mbit: u64) {
+        let bottleneck = (Link { mbit, ..Link::default() }, Instant::now());
+        self.0.lock().path_links.insert((get_address(from), get_address(to)), bottleneck);
     }
 
     /// Drops all datagrams from the first to the second host of each pair, and ends earlier cuts.
@@ -241,6 +250,10 @@ impl Socket {
         let link = sender.link;
         let departure = sender.pass_egress(Instant::now(), data.len())?;
         let (from, to) = (self.address, SocketAddr::new(destination.ip(), PUBLISHED_PORT));
+        let departure = match state.path_links.get_mut(&(from, to)) {
+            Some((bottleneck, free_at)) => bottleneck.pass(free_at, departure, data.len())?,
+            None => departure,
+        };
         let source_port = *state.source_ports.entry((from, to)).or_insert(PUBLISHED_PORT);
         let is_port_open =
             destination == to || state.source_ports.get(&(to, from)) == Some(&destination.port());

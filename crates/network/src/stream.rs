@@ -18,7 +18,7 @@ use crate::{
     interceptor::Interception,
 };
 
-const PREFIX_LEN: usize = size_of::<u32>();
+pub(crate) const PREFIX_LEN: usize = size_of::<u32>();
 
 /// A bidirectional stream. Dropping it resets each unfinished direction with
 /// [`CANCELLED`](crate::CANCELLED); finished data is still delivered.

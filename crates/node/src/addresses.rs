@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use coreguard_protocol::{
     AddressAnnouncement, ChainView, Hash, HostPort, PeerDetails, Validator,
     codec::{self, Encode},
-    list_tenures,
+    list_tenures_since,
 };
 use coreguard_recovery::AddressBook;
 use coreguard_request::methods::ExchangeAddresses;
@@ -48,7 +48,7 @@ impl Addresses {
 
     /// A predecessor's announcement is kept until its shards are deletable.
     fn update_stored_anchor(&self) {
-        self.book.set_stored_anchor(self.peers.chain.get_deletable_anchor_end());
+        self.book.set_stored_anchor(self.peers.chain.get_retained_start());
     }
 
     async fn follow_announcements(&self) {
@@ -137,7 +137,12 @@ impl Addresses {
         let mut peers = self.list_current_validators();
         // A predecessor needs this address for its handover.
         if let Some(index) = chain.get_own_index() {
-            let tenures = list_tenures(&**chain, index, chain.get_current_slot());
+            let tenures = list_tenures_since(
+                &**chain,
+                index,
+                chain.get_retained_start(),
+                chain.get_current_slot(),
+            );
             peers.extend(tenures.iter().skip(1).map(|tenure| tenure.holder.to_peer()));
         }
         peers.retain(|peer| peer.id.0 != chain.own_key);

@@ -60,7 +60,11 @@ pub enum ConfigError {
 impl Config {
     /// Returns the default of `worker_threads` on the CPUs that this process may use.
     pub fn get_default_worker_threads() -> NonZeroUsize {
-        available_parallelism().unwrap_or(NonZeroUsize::MIN).min(MAX_DEFAULT_WORKER_THREADS)
+        match available_parallelism() {
+            // Refine needs one of two CPUs, and a single thread limits its wake-ups.
+            Ok(count) if count.get() > 2 => count.min(MAX_DEFAULT_WORKER_THREADS),
+            _ => NonZeroUsize::MIN,
+        }
     }
 
     /// Reads the file at `path`. Relative paths in it are relative to its directory.
@@ -176,11 +180,11 @@ impl Default for Settings {
 /// Whether a guarantor sends shards of up to 4 KiB through one relay per row of validators.
 ///
 /// Relays cut the messages and fsyncs per assurer by up to eight times at full load, and add one
-/// hop and up to 1/20 slot of latency. See `journal/shard-relay.md`.
+/// hop and up to 1/14 slot of latency. See `journal/direct-or-relayed.md`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum ShardRelay {
-    /// In networks of 300 or more validators.
+    /// In networks of 300 or more validators, if most are on IP addresses that 64 or more share.
     Auto,
     /// In a network of any size. Smaller ones have too few packages to fill batches, so they get
     /// mostly the latency. Choose it to test relays, or if fsyncs are scarce.

@@ -7,7 +7,7 @@ use std::{
     task::{Context, Poll},
 };
 
-use coreguard_ledger::{Entry, FinalBlock, Permission};
+use coreguard_ledger::{Entry, FinalBlock};
 use coreguard_network::{bind_socket, bind_wildcard_socket, quinn::AsyncUdpSocket};
 use coreguard_refine::{BuiltinRefiner, Refiner};
 use coreguard_runtime::{Clock, RawClock, SystemClock};
@@ -50,11 +50,12 @@ pub trait LedgerProbe: Send + Sync {
     /// Called for each block that becomes the head, also when the log is replayed.
     fn observe_block(&self, block: &FinalBlock);
 
-    /// Called when the shard of `entry` has become durable.
+    /// Called when the shard of `entry` has become durable, and when a scan finds it in the store. An
+    /// append that a power loss interrupts can be durable although it has failed.
     fn observe_shard(&self, entry: Entry);
 
-    /// Called before the shard of `entry` is assured, with what the ledger's rules say about that.
-    fn observe_assurance(&self, entry: Entry, permission: Permission);
+    /// Called before the shard of `entry` is assured or confirmed, unless it is certified.
+    fn observe_assurance(&self, entry: Entry);
 }
 
 impl Environment {

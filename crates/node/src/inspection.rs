@@ -75,8 +75,8 @@ impl Node {
 
     /// Returns whether this validator holds its shard of each of `positions`.
     pub async fn check_shards(&self, positions: Vec<ListPosition>) -> Result<Vec<bool>, Refusal> {
-        let seals = self.server.custody.seals.clone();
-        let check = move || seals.check_shards(&positions);
+        let catalog = self.server.custody.catalog.clone();
+        let check = move || catalog.check_shards(&positions);
         run_blocking(Pool::Short, check).await.map_err(|error| error.0)
     }
 

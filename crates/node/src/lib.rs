@@ -16,6 +16,7 @@
 //! | `signer` | Owns the secret keys and the signing log |
 //! | `custody` | Owns the store: ingests, looks up, backfills and expires records |
 //! | `chain` | Follows the schedule, checks the clock and keeps the mesh current |
+//! | `migration` | Reads the state files of earlier releases |
 //! | `limits` | Shares memory between peers, and detects overload |
 //! | `timing` | Derives timeouts, intervals and delays from the parameters |
 //! | `supervisor` | Runs every task, and stops the node if one fails |
@@ -34,6 +35,7 @@ mod guarantor;
 mod inspection;
 mod ledger;
 mod limits;
+mod migration;
 mod node;
 mod reads;
 mod relay;
@@ -47,12 +49,8 @@ mod timing;
 
 pub use chain::RosterConnections;
 pub use config::{Config, ConfigError, ImportPath, RpcSettings, Settings, ShardRelay};
-#[doc(hidden)]
-pub use distribution::{Rows, is_relayed};
 pub use environment::{Environment, LedgerProbe, TaskGate};
 pub use events::{CpuTimes, Event, Milestone, Timeline};
 pub use ledger::{EventStore, Gap, LedgerStatus};
 pub use node::{Node, StartError, Status};
 pub use supervisor::{Supervisor, TaskFailure};
-#[doc(hidden)]
-pub use timing::Timing;

@@ -19,8 +19,8 @@ use crate::{
     Environment, Event, Settings, Timeline,
     addresses::Addresses,
     chain::{
-        Chain, ClockChecker, FloorKeeper, Peers, RetentionClock, SavedFloor, ScheduleFollower,
-        ScheduleLog,
+        Chain, ClockChecker, FloorKeeper, Peers, SavedFloor, ScheduleFollower, ScheduleLog,
+        load_earlier_retention_time,
     },
     connection_ids::record_tagged_ids,
     custody::{Backlog, Bandwidth, Custody, DataDirectory, Retirement, Synchronizer},
@@ -74,8 +74,7 @@ pub struct Status {
     pub validator_index: Option<ValIndex>,
     /// Whether it signs nothing until its clock and history are checked.
     pub is_syncing: bool,
-    /// Whether it compares its closed slots with peers after an upgrade or a restore. Until then, it
-    /// calls no package unknown.
+    /// Whether it rebuilds a lost index. Until then, it calls no package unknown.
     pub is_checking_history: bool,
     /// Whether it sheds load, because it is short of CPU time or its disk has stalled.
     pub is_overloaded: bool,
@@ -125,7 +124,7 @@ impl Node {
             identity: Identity { network_id, validator_key: key.public().to_bytes() },
             retention_slots: network.parameters().retention_slots,
         };
-        let (directory, floor, retention_clock, schedule_log, has_untagged_connections) =
+        let (directory, floor, retention_time, schedule_log, has_untagged_connections) =
             run_blocking(Pool::Short, move || {
                 let directory = DataDirectory::open(file_system, store_config)?;
                 let is_upgrade = record_tagged_ids(&directory.files);
@@ -134,18 +133,24 @@ impl Node {
                     &directory.signing_log,
                     network.parameters(),
                 );
-                let retention_clock =
-                    RetentionClock::load(&directory, &floor, network.parameters());
+                let retention_time =
+                    load_earlier_retention_time(&directory, &floor, network.parameters());
                 let schedule_log = ScheduleLog::load(directory.files.clone(), network);
-                Ok::<_, StartError>((directory, floor, retention_clock, schedule_log, is_upgrade))
+                Ok::<_, StartError>((directory, floor, retention_time, schedule_log, is_upgrade))
             })
             .await?;
         let clock = Arc::new(FlooredClock::new(clock, MAX_CLOCK_SKEW));
 
         let (schedule, chain_seed) =
             (schedule_log.schedule.clone(), seed.derive_random_seed(b"node"));
-        let chain =
-            Arc::new(Chain::new(schedule, clock.clone(), key.public(), chain_seed, ledger_probe));
+        let chain = Arc::new(Chain::new(
+            schedule,
+            clock.clone(),
+            retention_time,
+            key.public(),
+            chain_seed,
+            ledger_probe,
+        ));
         let random_seed = chain.create_rng("transport").random();
         let defaults = EndpointConfig::new(key.to_secret_bytes(), network_id, Role::Validator);
         let endpoint_config = EndpointConfig {
@@ -172,12 +177,15 @@ impl Node {
         let (files, signing_log) = (directory.files.clone(), directory.signing_log.clone());
         let peers = Peers { chain: chain.clone(), endpoint: endpoint.clone() };
         let floor_keeper = FloorKeeper::start(peers.clone(), files.clone(), floor, &supervisor);
-        let counter = chain.clone().count_running_time(retention_clock, raw_clock.clone());
-        supervisor.spawn_service("running time", counter);
         let bootstrap_peers = settings.bootstrap_peers.clone();
-        let schedule =
-            ScheduleFollower::start(peers.clone(), schedule_log, bootstrap_peers, &supervisor);
-        ClockChecker::start(peers.clone(), schedule.clone(), &supervisor);
+        let schedule = ScheduleFollower::start(
+            peers.clone(),
+            schedule_log,
+            bootstrap_peers,
+            floor_keeper.clone(),
+            &supervisor,
+        );
+        ClockChecker::start(peers.clone(), &supervisor);
 
         let cache_bytes = (settings.cache_mib as usize) << 20;
         let custody = Custody::start(
@@ -197,7 +205,10 @@ impl Node {
             supervisor: supervisor.clone(),
         };
         let ledger = Ledger::start(ledger_handles, VoterSecret::new(&seed));
-        let signer = Arc::new(Signer::new(seed, signing_log, chain.clone(), &custody));
+        supervisor
+            .spawn_service("expired roots", custody.clone().index_expired_events(ledger.clone()));
+        let signer =
+            Arc::new(Signer::new(seed, signing_log, chain.clone(), &custody, ledger.clone()));
         supervisor.spawn_service("signing log", signer.clone().prune_log());
         let addresses = Arc::new(Addresses {
             book: AddressBook::new(endpoint.clone(), chain.schedule.clone(), clock.clone()),
@@ -220,9 +231,10 @@ impl Node {
             Some(custody.clone()),
             recovery_config,
         );
-        let retirement = Retirement::start(peers.clone(), custody.catalog.clone(), &supervisor);
+        let retirement = Retirement::start(peers.clone(), &custody, &supervisor);
         let synchronizer = Synchronizer {
             custody: custody.clone(),
+            ledger: ledger.clone(),
             chain: chain.clone(),
             peers: peers.clone(),
             recovery: recovery.clone(),
@@ -243,6 +255,7 @@ impl Node {
             shard_relay: settings.shard_relay,
             link_mbit: settings.link_mbit.get(),
             silent_relays: Default::default(),
+            cosigner_lateness: Default::default(),
         };
         let handles = guarantor::Handles {
             chain: chain.clone(),
@@ -286,6 +299,7 @@ impl Node {
             reads: Reads::new(
                 chain.clone(),
                 custody.clone(),
+                ledger.clone(),
                 signer.clone(),
                 settings.link_mbit.get(),
             ),
@@ -294,6 +308,7 @@ impl Node {
             ledger,
             signer,
             assurer,
+            aggregator: Arc::default(),
             schedule,
             floor_keeper,
             retirement,
@@ -360,7 +375,7 @@ impl Node {
             slot: chain.get_current_slot(),
             validator_index: chain.get_own_index(),
             is_syncing: sync.first_signable_anchor.is_none(),
-            is_checking_history: custody.is_checking_history(),
+            is_checking_history: !custody.catalog.is_indexed(),
             is_overloaded: self.load.is_overloaded(),
             queueing_delay: self.load.get_queueing_delay(),
             core_queues: self.server.guarantor.list_core_queues(),

@@ -1,22 +1,24 @@
 //! Relays small shards to one row of the validator grid, in batches (CE 212 and 213).
 //!
 //! A small shard costs far less than its message, wake-up and fsync. With 340 packages per slot, a
-//! relay that forwards every 430 ms turns 340 of those per assurer into 14. It is not trusted:
+//! relay that forwards every 750 ms turns 340 of those per assurer into 8. It is not trusted:
 //! assurers verify shards, guarantors verify assurances, and whatever a relay fails to deliver is
 //! sent through another. `journal/shard-relay.md` has the measurements.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use coreguard_coding::run_with_threads;
 use coreguard_network::{Endpoint, TrafficClass};
 use coreguard_protocol::{
-    Assurance, PeerDetails, Public, Reason, ValIndex, VerifiedGuarantee, WorkReportHash, codec,
+    Assurance, Epoch, PeerDetails, Public, Reason, ReportGuarantee, ValIndex, VerifiedGuarantee,
+    WorkReportHash, codec,
     messages::{MAX_BATCH_LEN, MAX_BATCHED_SHARDS, RelayReply, ShardParts},
 };
 use coreguard_request::{call_short, methods::PushShards};
 use parking_lot::Mutex;
 use tokio::{
-    sync::{Notify, watch},
+    sync::{Notify, oneshot, watch},
     time::{sleep, timeout},
 };
 
@@ -46,9 +48,20 @@ pub struct Relay {
     load: Arc<LoadMonitor>,
     supervisor: Supervisor,
     assurer: Arc<Assurer>,
+    /// The guarantees of the next round, which share one batch of signatures.
+    unverified: Mutex<Vec<(ReportGuarantee, UnverifiedRow)>>,
     queues: Mutex<BTreeMap<Public, MemberQueue>>,
     shard_queued: Notify,
     memory: MemoryBudget,
+}
+
+/// A CE 212 request that waits for the next round.
+struct UnverifiedRow {
+    encoded_guarantee: Bytes,
+    shards: Vec<(ValIndex, Bytes)>,
+    answers: watch::Sender<RowAnswers>,
+    memory: MemoryPermit,
+    result: oneshot::Sender<Result<(), RequestError>>,
 }
 
 struct MemberQueue {
@@ -120,6 +133,7 @@ impl Relay {
             load,
             supervisor,
             assurer,
+            unverified: Mutex::default(),
             queues: Mutex::default(),
             shard_queued: Notify::new(),
             memory,
@@ -131,14 +145,11 @@ impl Relay {
     /// Serves CE 212.
     pub async fn handle_shards(&self, request: &mut Request) -> Result<(), RequestError> {
         let encoded_guarantee = request.receive_bytes(MAX_RELAYED_LEN).await?;
-        // Two signatures take less time than a hand-over to another thread.
-        let guarantee =
-            VerifiedGuarantee::verify(&*self.chain, codec::decode(&encoded_guarantee)?)?;
+        let guarantee = codec::decode(&encoded_guarantee)?;
         let (message, memory) = request.receive_reserved(&self.memory, MAX_BATCH_LEN).await?;
         request.receive_end().await?;
         request.sender.set_dormant(true);
         let shards = ShardParts::split_row(&message)?;
-        let holders = self.chain.get_assuring_epoch(&guarantee)?;
         let members = Rows::new(self.chain.parameters())
             .get_members(self.chain.get_own_index().ok_or(Reason::NotAssigned)?);
         if !shards.is_sorted_by(|left, right| left.0 < right.0)
@@ -151,23 +162,46 @@ impl Relay {
             pending_count: shards.len(),
             straggler_count: shards.len() / STRAGGLER_DIVISOR,
         });
-        let row = Arc::new(RowRequest {
-            report_hash: guarantee.report_hash(),
-            encoded_guarantee,
-            answers: answers.clone(),
-            _memory: memory,
-        });
+        let (result, verification) = oneshot::channel();
+        let row =
+            UnverifiedRow { encoded_guarantee, shards, answers: answers.clone(), memory, result };
+        self.unverified.lock().push((guarantee, row));
+        self.shard_queued.notify_one();
+        // The sender is dropped only at shutdown.
+        verification.await.map_err(|_| Reason::LocalFailure)??;
+        self.send_answers(request, answers).await
+    }
+
+    /// Queues the shards of the waiting rows whose guarantees are valid.
+    fn verify_rows(&self) {
+        let (guarantees, rows): (Vec<_>, Vec<_>) =
+            std::mem::take(&mut *self.unverified.lock()).into_iter().unzip();
+        // A round's signatures take less time than its messages, so they stay on the executor.
+        let verdicts =
+            run_with_threads(1, || VerifiedGuarantee::verify_all(&*self.chain, guarantees));
+        for (verdict, row) in verdicts.into_iter().zip(rows) {
+            let UnverifiedRow { encoded_guarantee, shards, answers, memory, result } = row;
+            let queued = verdict.map_err(RequestError::from).and_then(|guarantee| {
+                let holders = self.chain.get_assuring_epoch(&guarantee)?;
+                let report_hash = guarantee.report_hash();
+                let row = RowRequest { report_hash, encoded_guarantee, answers, _memory: memory };
+                self.queue_shards(&holders, Arc::new(row), shards);
+                Ok(())
+            });
+            // The shards are forwarded also if their guarantor has gone.
+            let _ = result.send(queued);
+        }
+    }
+
+    fn queue_shards(&self, holders: &Epoch, row: Arc<RowRequest>, shards: Vec<(ValIndex, Bytes)>) {
+        let mut queues = self.queues.lock();
         for (validator, encoded_shard) in shards {
             let holder = holders.get_validator(validator).to_peer();
             let queued = QueuedShard { validator, encoded_shard, row: row.clone(), answer: None };
-            let mut queues = self.queues.lock();
             let entry = queues.entry(holder.id.0);
             let empty_queue = MemberQueue { holder, shards: Vec::new(), in_flight_count: 0 };
             entry.or_insert(empty_queue).shards.push(queued);
         }
-        drop(row);
-        self.shard_queued.notify_one();
-        self.send_answers(request, answers).await
     }
 
     /// Sends the answers in few messages, without letting a slow member hold back the others. Each
@@ -201,6 +235,7 @@ impl Relay {
     async fn forward_batches(self: Arc<Self>) {
         loop {
             self.shard_queued.notified().await;
+            self.verify_rows();
             self.queues.lock().retain(|_, queue| {
                 if queue.in_flight_count < MAX_BATCHES_IN_FLIGHT {
                     while !queue.shards.is_empty() {

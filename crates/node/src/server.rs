@@ -15,7 +15,7 @@ use crate::{
     addresses::Addresses,
     chain::{Chain, FloorKeeper, ScheduleFollower},
     custody::{Custody, Retirement, Synchronizer},
-    distribution::Assurer,
+    distribution::{Aggregator, Assurer, CallServer},
     guarantor::Guarantor,
     ledger::Ledger,
     reads::Reads,
@@ -38,7 +38,10 @@ enum Access {
 fn is_cancellable(stream_kind: u8, access: Access) -> bool {
     match stream_kind {
         // A builder may leave once its package has arrived.
-        kind::SUBMIT_PACKAGE | kind::SUBMIT_AND_WATCH | kind::SUBMIT_BUNDLE => false,
+        kind::SUBMIT_PACKAGE
+        | kind::SUBMIT_AND_WATCH
+        | kind::SUBMIT_BUNDLE
+        | kind::SUBMIT_DIRECT => false,
         // A message counts against its sender until the ledger has handled it.
         kind::LEDGER => false,
         kind::GET_SHARD | kind::COPY_SHARDS | kind::REPAIR_SHARDS => true,
@@ -56,6 +59,7 @@ pub struct Server {
     pub signer: Arc<Signer>,
     pub guarantor: Arc<Guarantor>,
     pub assurer: Arc<Assurer>,
+    pub aggregator: Arc<Aggregator>,
     pub relay: Arc<Relay>,
     pub reads: Reads,
     pub repair: Arc<Repair>,
@@ -71,6 +75,9 @@ pub struct Server {
 impl Server {
     /// Serves streams until the endpoint closes. The endpoint bounds their number.
     pub async fn serve(self: Arc<Self>, endpoint: Endpoint, supervisor: Supervisor) {
+        let (chain, assurer) = (self.chain.clone(), self.assurer.clone());
+        let calls = CallServer::new(chain, endpoint.clone(), assurer, self.aggregator.clone());
+        supervisor.spawn("calls", calls.serve());
         while let Some(incoming) = endpoint.accept().await {
             let (server, mut request) = (self.clone(), Request::new(incoming));
             supervisor.spawn("stream handler", async move {
@@ -148,7 +155,11 @@ impl Server {
             kind::SUBMIT_PACKAGE | kind::SUBMIT_AND_WATCH | kind::SUBMIT_BUNDLE => {
                 (Anyone, guarantor.handle_submission(request).boxed())
             }
+            kind::SUBMIT_DIRECT => (Anyone, guarantor.handle_direct_submission(request).boxed()),
             kind::WATCH_PACKAGE => (Anyone, guarantor.handle_watch(request).boxed()),
+            kind::AGGREGATE_ASSURANCES => {
+                (Anyone, self.aggregator.handle_subscription(&self.chain, request).boxed())
+            }
             kind::SHARE_BUNDLE => (Validators, guarantor.handle_bundle_share(request).boxed()),
             kind::SHARE_PACKAGE => (Validators, guarantor.handle_package_share(request).boxed()),
             kind::FORWARD_SHARE => (Validators, guarantor.handle_forwarded_share(request).boxed()),
@@ -167,7 +178,6 @@ impl Server {
 
     fn route_call<'a>(&'a self, request: &'a mut Request) -> Option<(Access, Handler<'a>)> {
         let Self {
-            chain,
             guarantor,
             floor_keeper,
             reads,
@@ -203,16 +213,12 @@ impl Server {
             CheckRepeatedHashes: Anyone => reads.serve_repetition_check,
             FindDeletedExporter: Anyone => reads.serve_deleted_exporter,
             ListGuarantees: Anyone => reads.serve_list,
-            GetSeal: Anyone => reads.serve_seal,
-            GetSlotLists: Anyone => reads.serve_slot_lists,
             GetAssurance: Anyone => reads.serve_assurance,
 
             GetShard: Validators => reads.serve_shard,
             CopyShards: Validators => reads.serve_shard_copies,
             RepairShards: Validators => repair.serve_request,
             CheckShards: Anyone => reads.serve_shard_check,
-            CheckCertified: Anyone => reads.serve_certification_check,
-            ListMissingShards: Validators => synchronizer.serve_missing_shards,
             ConfirmHoldings: Anyone => reads.serve_holdings_check,
             ConfirmHandover: Anyone => reads.serve_handover_check,
             GetBundleShard: Anyone => reads.serve_bundle_shard,
@@ -225,7 +231,6 @@ impl Server {
 
             GetNodeStatus: Anyone => self.serve_status,
             GetNetworkTime: Anyone => floor_keeper.serve_time,
-            GetRetentionTime: Anyone => chain.serve_retention_time,
             GetCustodyStatus: Anyone => synchronizer.serve_status,
             GetRepairStatus: Anyone => synchronizer.serve_repair_status,
             CheckMayStop: Anyone => retirement.serve_may_stop,
@@ -240,8 +245,6 @@ impl Server {
             GetSchedule: Anyone => schedule.serve_schedule,
             GetScheduleRange: Anyone => schedule.serve_schedule_range,
             OfferSchedule: Anyone => schedule.handle_schedule_offer,
-            GetProposal: Anyone => schedule.serve_proposal,
-            OfferProposal: Anyone => schedule.handle_proposal,
 
             GetLotteryStatus: Anyone => tickets.serve_status,
             SubmitTicket: Validators => tickets.handle_submission,

@@ -5,6 +5,7 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
+use coreguard_ledger::Permission;
 use coreguard_protocol::{
     AddressAnnouncement, Assurance, ChainView, CoreBudget, HostPort, Package, Reason, Refusal,
     Seed, Signature, SigningKey, Slot, WorkReportHash, get_guarantee_message,
@@ -18,7 +19,8 @@ use tokio::time::sleep;
 
 use crate::{
     chain::Chain,
-    custody::{AssurableShard, Custody, Seals, SyncProgress, VerifiedHandover},
+    custody::{AssurableShard, Custody, SyncProgress, VerifiedHandover},
+    ledger::Ledger,
     request::RequestError,
     timing::SYNCING_RETRY_DELAY,
 };
@@ -32,26 +34,30 @@ pub struct Signer {
     log: Arc<SigningLog>,
     chain: Arc<Chain>,
     progress: Arc<SyncProgress>,
-    seals: Arc<Seals>,
+    ledger: Arc<Ledger>,
 }
 
 impl Signer {
-    pub fn new(seed: Seed, log: Arc<SigningLog>, chain: Arc<Chain>, custody: &Custody) -> Self {
+    pub fn new(
+        seed: Seed,
+        log: Arc<SigningLog>,
+        chain: Arc<Chain>,
+        custody: &Custody,
+        ledger: Arc<Ledger>,
+    ) -> Self {
         let (key, ticket_key) = (seed.derive_signing_key(), seed.derive_keyset().bandersnatch);
-        Self {
-            key,
-            ticket_key,
-            log,
-            chain,
-            progress: custody.progress.clone(),
-            seals: custody.seals.clone(),
-        }
+        Self { key, ticket_key, log, chain, progress: custody.progress.clone(), ledger }
     }
 
     /// Returns the oldest anchor that may be signed without a log entry, or refuses while syncing.
     pub fn get_first_signable_anchor(&self) -> Result<Slot, Refusal> {
         self.check_synced()?;
+        // Operators restart the next validators once this one signs, so it must assure by then.
+        let epoch = self.chain.get_epoch_at(self.chain.get_current_slot());
+        let is_member =
+            epoch.is_some_and(|epoch| epoch.find_validator(&self.chain.own_key).is_some());
         (self.chain.agreement.get_first_signable_anchor())
+            .filter(|_| !is_member || self.ledger.is_head_confirmed())
             .ok_or(Reason::Syncing.retry_after(SYNCING_RETRY_DELAY))
     }
 
@@ -126,20 +132,28 @@ impl Signer {
         synced.map(drop).ok_or(Reason::Syncing.retry_after(SYNCING_RETRY_DELAY))
     }
 
-    pub fn sign_assurance(&self, shard: &AssurableShard) -> Result<Assurance, Refusal> {
+    /// Signs only what the ledger's rule Assure permits, so that no receipt's package expires.
+    pub async fn sign_assurance(&self, shard: &AssurableShard) -> Result<Assurance, Refusal> {
         let (chain, guarantee) = (&self.chain, shard.guarantee());
         self.check_synced()?;
         let slot = chain.get_current_slot();
         chain.get_epoch_at(slot).ok_or(Reason::UnknownEpoch)?;
-        if guarantee.is_expired(chain.parameters(), slot) {
+        if guarantee.anchor_slot() < chain.get_retained_start() {
             return Err(Reason::Expired.into());
         }
-        if !self.seals.may_assure(guarantee.into()) {
-            return Err(Reason::NotSynced.into());
-        }
-        let permission = chain.ledger.request_assurance(guarantee.into(), chain.get_uptime());
-        if let Some(probe) = &chain.ledger_probe {
-            probe.observe_assurance(guarantee.into(), permission);
+        let is_permitted = match self.ledger.request_assurance(guarantee.into()) {
+            Permission::Granted => true,
+            Permission::Refused => false,
+            Permission::Unknown => return Err(Reason::Syncing.retry_after(SYNCING_RETRY_DELAY)),
+            Permission::IfCertified => {
+                let (ledger, core, position) =
+                    (self.ledger.clone(), guarantee.core(), guarantee.into());
+                let confirm = move || ledger.create_confirmer().confirm_shard(core, position);
+                run_blocking(Pool::Short, confirm).await.map_err(|error| error.0)?
+            }
+        };
+        if !is_permitted {
+            return Err(Reason::StaleAnchor.into());
         }
         let validator = chain.parameters().get_shard_holder(guarantee.core(), shard.index());
         Ok(Assurance::sign(chain.network(), guarantee, validator, &self.key))

@@ -59,7 +59,13 @@ impl Supervisor {
         work: impl Future<Output = ()> + Send + 'static,
     ) {
         let this = self.clone();
-        self.spawn(task, work.map(move |()| this.fail(TaskFailure::Exited { task })));
+        // A service may notice that another has been cancelled before it is cancelled itself.
+        let report_exit = move |()| {
+            if !this.shutdown.is_cancelled() {
+                this.fail(TaskFailure::Exited { task });
+            }
+        };
+        self.spawn(task, work.map(report_exit));
     }
 
     /// Waits for the first failure.
@@ -99,6 +105,20 @@ mod tests {
     use std::future::pending;
 
     use super::*;
+
+    #[tokio::test]
+    async fn service_that_ends_during_a_shutdown_is_no_failure() {
+        let (supervisor, (sender, receiver)) =
+            (Supervisor::default(), tokio::sync::oneshot::channel::<()>());
+        supervisor.spawn_service("producer", async move {
+            let _sender = sender;
+            pending().await
+        });
+        supervisor.spawn_service("consumer", receiver.map(drop));
+        tokio::task::yield_now().await;
+        supervisor.stop().await;
+        assert_eq!(supervisor.failure.get(), None);
+    }
 
     #[tokio::test]
     async fn panic_is_reported_and_cancels_the_other_tasks() {

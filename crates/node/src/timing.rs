@@ -12,6 +12,11 @@ pub const JOB_ARRIVAL_TIMEOUT: Duration = Duration::from_secs(3);
 pub const FORWARDING_ADMISSION_TIMEOUT: Duration = Duration::from_millis(1_250);
 /// The time between two `Status::Progress` messages of a new job.
 pub const PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
+/// The least time between two `Status::Assured` messages of one stream.
+pub const ASSURANCE_STREAM_INTERVAL: Duration = Duration::from_millis(4);
+/// How long a builder that was sent a quorum has to end its stream, before the guarantor verifies that
+/// quorum itself. It covers an intercontinental round trip and the builder's last batch.
+pub const BUILDER_VERIFICATION_TIMEOUT: Duration = Duration::from_millis(300);
 /// Covers the time between the last check of a signature and its departure from the process.
 pub const RELEASE_MARGIN: Duration = Duration::from_millis(50);
 /// The time between two lengths that a lead announces to the end of a chained share.
@@ -31,6 +36,13 @@ pub const MIN_COPY_LAG: Duration = Duration::from_millis(50);
 pub const MIN_TAKEOVER_DELAY: Duration = Duration::from_millis(200);
 /// The transfer time of one batch of early takeovers, which a guarantee can no longer stop.
 pub const TAKEOVER_BATCH_DURATION: Duration = Duration::from_millis(20);
+/// How often a scatter reads which validators are unreachable, before its quorum and after it.
+pub const REACHABILITY_INTERVAL: Duration = Duration::from_millis(100);
+pub const LINGER_REACHABILITY_INTERVAL: Duration = Duration::from_millis(500);
+/// A poll of a scatter's plan visits every validator, and only decides on retries and takeovers.
+pub const MIN_PLAN_POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// Replaces a longer `push_retry_delay` for a small shard that the quorum may need.
+pub const URGENT_RETRY_DELAY: Duration = Duration::from_millis(30);
 /// The time between two checks for an idle uplink. The pacer's burst covers it.
 pub const UPLINK_POLL_INTERVAL: Duration = Duration::from_millis(4);
 
@@ -60,9 +72,12 @@ pub const RELAY_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 // Custody
 
+/// A small shard waits for others until this long after the last commit began. At 680 packages per
+/// second, seven then share the fixed cost of a commit.
+pub const SHORT_COMMIT_INTERVAL: Duration = Duration::from_millis(10);
 /// How long background work may take to fetch one shard or package.
 pub const REPAIR_TIMEOUT: Duration = Duration::from_secs(20);
-/// The first delay after a comparison of listings or a round of seals has failed.
+/// The first delay after a comparison of listings has failed.
 pub const SYNC_RETRY_DELAY: Duration = Duration::from_millis(250);
 /// How long a peer may take to supply guarantees before another is asked for the same.
 pub const COPY_HEDGE_DELAY: Duration = Duration::from_secs(1);
@@ -71,9 +86,6 @@ pub const HANDOVER_BATCH_DURATION: Duration = Duration::from_millis(50);
 /// A third of the validators may poll all others at once, about their missing shards or expired roots.
 /// Such polls of all validators together send at most this many queries per slot.
 const POLL_QUERIES_PER_SLOT: u32 = 12_288;
-/// A third of the validators may read seals at once, so the time between a validator's queries grows
-/// with V squared: 21 ms at 1,023.
-pub const QUERY_INTERVAL_PER_PAIR: Duration = Duration::from_nanos(20);
 
 // Repair
 
@@ -111,8 +123,8 @@ pub const STALLED_COMMIT_AGE: Duration = Duration::from_secs(1);
 /// A longer commit slows background work, by `COMMIT_TIME_PER_DELAY` for each unit of queueing delay.
 pub const HEALTHY_COMMIT_TIME: Duration = Duration::from_millis(150);
 pub const COMMIT_TIME_PER_DELAY: u32 = 20;
-/// The time in which the highest delay of the relays is forgotten. It covers a few of their queues.
-pub const RELAY_PEAK_DECAY_TIME: Duration = Duration::from_secs(4);
+/// The time in which the highest delay of replies is forgotten. It covers a few of the relays' queues.
+pub const REPLY_PEAK_DECAY_TIME: Duration = Duration::from_secs(4);
 /// A healthy executor's timers are late by up to this much, even beside a refine on the same CPU.
 pub const HEALTHY_LAG: Duration = Duration::from_millis(3);
 /// At this queueing delay, timeouts double and a lead admits one package at a time.
@@ -125,6 +137,11 @@ pub const BACKLOG_DELAY: Duration = Duration::from_millis(4);
 pub const RETRY_COST_DELAY: Duration = Duration::from_millis(4);
 /// A timer that is later than this shows that several threads are waiting for each CPU.
 pub const MAX_TIMER_LAG: Duration = Duration::from_millis(5);
+/// Half of the validators assure a small shard within this time, unless some queue is long. It covers
+/// an intercontinental round trip, a commit and the trip between two guarantors.
+pub const HEALTHY_DIRECT_TIME: Duration = Duration::from_millis(500);
+/// A package that takes longer than this to its quorum may be waiting in a queue.
+pub const PROMPT_PACKAGE_TIME: Duration = Duration::from_millis(1_500);
 
 // Shutdown
 
@@ -183,10 +200,10 @@ pub struct Timing {
     pub relay_retry_delay: Duration,
     /// Relays that are not overloaded answer within this time, even for a row with dead members.
     pub healthy_relay_time: Duration,
-    /// Relays that take this much longer count as a queueing delay of `OVERLOAD_DELAY`.
-    pub overloaded_relay_excess: Duration,
-    /// How long the relays' time for one package counts. It covers the time until the core's next.
-    pub relay_delay_lifetime: Duration,
+    /// Replies that take this much longer count as a queueing delay of `OVERLOAD_DELAY`.
+    pub overloaded_reply_excess: Duration,
+    /// How long the replies' time for one package counts. It covers the time until the core's next.
+    pub reply_delay_lifetime: Duration,
     /// After the quorum, how long a guarantor leaves a shard to the guarantor before it in rank.
     pub backup_delay: Duration,
     /// How long a scatter lasts without a quorum.
@@ -209,7 +226,7 @@ impl Timing {
     pub fn new(parameters: &Parameters) -> Self {
         let slot = parameters.slot_duration();
         let forward_interval = FORWARD_INTERVAL_PER_VALIDATOR * parameters.validator_count.into();
-        let relay_interval = slot / 14;
+        let relay_interval = slot / 8;
         let timing = Self {
             slot,
 
@@ -229,8 +246,8 @@ impl Timing {
             relayed_forward_interval: slot / 56,
             relay_retry_delay: slot / 4,
             healthy_relay_time: 2 * relay_interval + RELAYED_PATH_TIME,
-            overloaded_relay_excess: slot / 4,
-            relay_delay_lifetime: slot * 2,
+            overloaded_reply_excess: slot / 4,
+            reply_delay_lifetime: slot * 2,
             backup_delay: slot / 6,
             scatter_timeout: slot * SCATTER_SLOTS,
             scatter_linger: slot * 2,

@@ -111,6 +111,20 @@ impl Certificate {
         chain: &dyn ChainView,
         guarantee: &VerifiedGuarantee,
     ) -> Result<(), CertificateError> {
+        self.check_structure(chain, guarantee)?;
+        let validity = Assurance::verify_all(chain, guarantee, self.epoch, &self.assurances);
+        match validity.iter().position(|is_valid| !is_valid) {
+            Some(position) => Err(CertificateError::Signature(self.assurances[position].validator)),
+            None => Ok(()),
+        }
+    }
+
+    /// Makes all checks of [`Self::verify`] except those of the signatures.
+    pub(crate) fn check_structure(
+        &self,
+        chain: &dyn ChainView,
+        guarantee: &VerifiedGuarantee,
+    ) -> Result<(), CertificateError> {
         let (parameters, assurances) = (chain.parameters(), &self.assurances);
         let (quorum, actual) = (parameters.quorum(), assurances.len());
         if actual < quorum {
@@ -127,10 +141,6 @@ impl Certificate {
             return Err(CertificateError::EpochOutOfRange(self.epoch));
         }
         chain.get_epoch(self.epoch).ok_or(CertificateError::UnknownEpoch(self.epoch))?;
-        let validity = Assurance::verify_all(chain, guarantee, self.epoch, assurances);
-        match validity.iter().position(|is_valid| !is_valid) {
-            Some(position) => Err(CertificateError::Signature(assurances[position].validator)),
-            None => Ok(()),
-        }
+        Ok(())
     }
 }

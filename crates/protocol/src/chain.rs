@@ -44,6 +44,7 @@ pub struct Epoch {
     roster: Arc<Roster>,
     assignment: Assignment,
     indices_by_key: Vec<ValIndex>,
+    validators_per_host: usize,
 }
 
 impl Epoch {
@@ -57,7 +58,8 @@ impl Epoch {
         let mut indices_by_key: Vec<ValIndex> = (0..parameters.validator_count).collect();
         indices_by_key.sort_unstable_by_key(|&index| roster.validators[usize::from(index)].ed25519);
         let assignment = Assignment::new(parameters, &entropy);
-        Self { index, entropy, roster, assignment, indices_by_key }
+        let validators_per_host = count_validators_per_host(&roster.validators);
+        Self { index, entropy, roster, assignment, indices_by_key, validators_per_host }
     }
 
     /// Returns the epoch index.
@@ -90,8 +92,39 @@ impl Epoch {
         Some(self.indices_by_key[position])
     }
 
+    /// Returns how many validators have the same IP address, as the median over the validators.
+    pub fn validators_per_host(&self) -> usize {
+        self.validators_per_host
+    }
+
     /// Returns the guarantors of `core` in `slot` of this epoch, or `None` if there is no such core.
     pub fn get_guarantors(&self, core: CoreIndex, slot: Slot) -> Option<Group> {
         self.assignment.get_group(core, slot)
+    }
+}
+
+fn count_validators_per_host(validators: &[Validator]) -> usize {
+    let mut addresses = Vec::from_iter(validators.iter().map(|validator| validator.address.ip));
+    addresses.sort_unstable();
+    let mut counts: Vec<_> = (addresses.chunk_by(PartialEq::eq))
+        .flat_map(|host| std::iter::repeat_n(host.len(), host.len()))
+        .collect();
+    counts.sort_unstable();
+    counts.get(counts.len() / 2).copied().unwrap_or_default()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::development::get_seed;
+
+    #[test]
+    fn a_minority_on_one_host_does_not_change_the_validators_per_host() {
+        let count_with_hosts = |hosts: [u8; 7]| {
+            let to_validator = |host| Validator::new(&get_seed(0), ([10, 0, 0, host], 1).into());
+            count_validators_per_host(&hosts.map(to_validator))
+        };
+        let layouts = [[1, 2, 3, 4, 5, 6, 7], [1, 2, 1, 3, 1, 4, 5], [1, 2, 1, 3, 1, 4, 1]];
+        assert_eq!(layouts.map(count_with_hosts), [1, 1, 4]);
     }
 }

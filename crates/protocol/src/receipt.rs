@@ -1,10 +1,12 @@
 //! Receipts: a guarantee and its certificate, with the records that name their signers.
 
+use std::collections::BTreeMap;
+
 use jam_std_common::hash_raw;
 
 use crate::{
-    Certificate, CertificateError, ChainView, EpochIndex, GuaranteeError, Hash, Network, NetworkId,
-    RecordList, ReportGuarantee, Schedule, ScheduleError, VerifiedGuarantee,
+    Assurance, Certificate, CertificateError, ChainView, EpochIndex, GuaranteeError, Hash, Network,
+    NetworkId, RecordList, ReportGuarantee, Schedule, ScheduleError, ValIndex, VerifiedGuarantee,
     codec::{self, Decode, DecodeError, Encode},
     hex::to_hex,
 };
@@ -120,6 +122,47 @@ impl Receipt {
     }
 }
 
+/// A guarantee and the assurances of it that have been verified so far.
+#[derive(Debug)]
+pub struct PartialReceipt {
+    guarantee: VerifiedGuarantee,
+    assurances: BTreeMap<ValIndex, Assurance>,
+}
+
+impl PartialReceipt {
+    /// Returns one without assurances.
+    pub fn new(guarantee: VerifiedGuarantee) -> Self {
+        Self { guarantee, assurances: BTreeMap::new() }
+    }
+
+    /// Returns the number of validators with a verified assurance.
+    pub fn assurance_count(&self) -> usize {
+        self.assurances.len()
+    }
+
+    /// Returns whether `validator` has a verified assurance.
+    pub fn contains(&self, validator: ValIndex) -> bool {
+        self.assurances.contains_key(&validator)
+    }
+
+    /// Verifies `batch`, and keeps its valid assurances.
+    pub fn add_assurances(&mut self, schedule: &Schedule, batch: &[Assurance]) {
+        let epoch = schedule.parameters().get_epoch_index(self.guarantee.slot());
+        let validity = Assurance::verify_all(schedule, &self.guarantee, epoch, batch);
+        let valid = batch.iter().zip(validity).filter(|&(_, is_valid)| is_valid);
+        self.assurances.extend(valid.map(|(assurance, _)| (assurance.validator, *assurance)));
+    }
+
+    /// Returns the receipt, once a quorum has assured.
+    pub fn to_receipt(&self, schedule: &Schedule) -> Option<VerifiedReceipt> {
+        let epoch = schedule.parameters().get_epoch_index(self.guarantee.slot());
+        let certificate =
+            Certificate { epoch, assurances: self.assurances.values().copied().collect() };
+        certificate.check_structure(schedule, &self.guarantee).ok()?;
+        Some(VerifiedReceipt::from_verified(schedule, self.guarantee.clone(), certificate))
+    }
+}
+
 /// Proof that a package is guaranteed and can be rebuilt until its retention ends.
 #[derive(Clone, Debug)]
 pub struct VerifiedReceipt {
@@ -136,12 +179,20 @@ impl VerifiedReceipt {
         certificate: Certificate,
     ) -> Result<Self, CertificateError> {
         certificate.verify(schedule, &guarantee)?;
+        Ok(Self::from_verified(schedule, guarantee, certificate))
+    }
+
+    fn from_verified(
+        schedule: &Schedule,
+        guarantee: VerifiedGuarantee,
+        certificate: Certificate,
+    ) -> Self {
         let records = schedule.get_excerpt(&[
             schedule.parameters().get_epoch_index(guarantee.slot()),
             certificate.epoch,
             certificate.epoch.saturating_add(1),
         ]);
-        Ok(Self { guarantee, certificate, records })
+        Self { guarantee, certificate, records }
     }
 
     /// Returns the guarantee.

@@ -153,12 +153,18 @@ impl ScheduleRecord {
 
     /// Signs the record as the authority of network `network_id`.
     pub fn sign(self, network_id: &NetworkId, authority: &SigningKey) -> SignedRecord {
-        SignedRecord { signature: authority.sign(&self.get_message(network_id)), record: self }
+        let signature = authority.sign(&build_message(network_id, &self.compute_hash()));
+        SignedRecord { signature, record: self }
     }
 
-    fn get_message(&self, network_id: &NetworkId) -> Vec<u8> {
-        (b"coreguard_schedule", network_id, hash_encoded(self)).encode()
+    /// Returns the hash that the authority signs, and that the ledger chains.
+    pub fn compute_hash(&self) -> Hash {
+        hash_encoded(self)
     }
+}
+
+fn build_message(network_id: &NetworkId, record_hash: &Hash) -> Vec<u8> {
+    (b"coreguard_schedule", network_id, record_hash).encode()
 }
 
 /// A [`ScheduleRecord`] with the authority's signature.
@@ -171,14 +177,17 @@ pub struct SignedRecord {
 
 impl SignedRecord {
     /// Checks that `authority` has signed the record, and that its roster may follow `previous`.
+    /// Returns the record's hash.
     pub fn verify(
         &self,
         network: &Network,
         authority: Public,
         previous: Option<&Roster>,
-    ) -> Result<(), ScheduleError> {
+    ) -> Result<Hash, ScheduleError> {
         let ScheduleRecord { first_epoch, ref roster, .. } = self.record;
-        if !self.is_signed_by(&network.id(), authority) {
+        let (hash, signature) = (self.record.compute_hash(), self.signature);
+        let message = build_message(&network.id(), &hash);
+        if !(SignedMessage { signer: authority, message, signature }).is_valid() {
             return Err(ScheduleError::Signature(first_epoch));
         }
         if self.record.epochs().is_empty() {
@@ -186,12 +195,8 @@ impl SignedRecord {
         }
         (roster.validate(network.parameters()))
             .and_then(|()| previous.map_or(Ok(()), |previous| roster.validate_succession(previous)))
-            .map_err(|error| ScheduleError::Roster(first_epoch, error))
-    }
-
-    pub(crate) fn is_signed_by(&self, network_id: &NetworkId, signer: Public) -> bool {
-        let message = self.record.get_message(network_id);
-        SignedMessage { signer, message, signature: self.signature }.is_valid()
+            .map_err(|error| ScheduleError::Roster(first_epoch, error))?;
+        Ok(hash)
     }
 }
 

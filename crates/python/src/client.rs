@@ -1,10 +1,11 @@
 //! The methods of the client. `client.py` documents them, and has their default arguments.
 
-use std::{sync::Arc, time::Duration};
+use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use coreguard_client::{
-    self as client, ClientConfig, Error, EventKind, ReportCheck, Source, SubmitEvent, SubmitOptions,
+    self as client, ClientConfig, Error, EventKind, FileOptions, ReportCheck, Source, SubmitEvent,
+    SubmitOptions,
 };
 use coreguard_protocol::{
     ChainView, Hash, Package, Receipt, ReportGuarantee, Schedule, SigningKey, Slot,
@@ -20,6 +21,7 @@ use tokio_util::sync::CancellationToken;
 use crate::{
     call::{Call, EventSender},
     errors::{Exception, IncompleteListingError, Result},
+    file::{UploadPaths, download_file, submit_file},
     journal::Journal,
     network::{Network, SYNCED_CLOCKS},
     package::{PackageArgument, RefinementArgument, WorkArgument, check_segment_index},
@@ -101,10 +103,7 @@ impl Client {
 
     #[getter]
     fn network(&self) -> Network {
-        let schedule = self.inner.schedule();
-        // Copied first: the client creates the confirmed copy before it adds an unconfirmed record.
-        let snapshot = Schedule::clone(schedule);
-        Network(schedule.get_confirmed_copy().map_or(snapshot, |copy| Schedule::clone(copy)))
+        Network(Schedule::clone(self.inner.schedule()))
     }
 
     fn submit_package(
@@ -143,6 +142,30 @@ impl Client {
             let receipt = client.submit_resumable(&work, &key, core, &[], &journal, options);
             Ok(convert_verified(receipt.await?))
         })?)
+    }
+
+    fn submit_file(
+        &self,
+        secret_key: [u8; 32],
+        paths: UploadPaths,
+        cores: Vec<u16>,
+        timeout_secs: f64,
+    ) -> PyResult<Call> {
+        let options =
+            FileOptions { cores, submit_options: build_options(timeout_secs, true, None) };
+        let key = SigningKey::new(secret_key);
+        self.spawn_with_events(|client, events| submit_file(client, paths, key, options, events))
+    }
+
+    fn download_file(
+        &self,
+        paths: (PathBuf, PathBuf),
+        offset: u64,
+        length: Option<u64>,
+        from_shards: bool,
+    ) -> PyResult<Call> {
+        let (range, source) = ((offset, length), select_source(from_shards));
+        self.spawn_with_events(|client, events| download_file(client, paths, range, source, events))
     }
 
     fn compute_report(
@@ -270,7 +293,6 @@ impl Client {
     fn fetch_schedule(&self) -> PyResult<Call> {
         self.spawn_call(|client| async move {
             client.fetch_schedule().await?;
-            client.confirm_records(0..client.schedule().end_epoch()).await;
             Ok(Value::new(()))
         })
     }

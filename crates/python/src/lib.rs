@@ -14,6 +14,7 @@ mod call;
 mod chain;
 mod client;
 mod errors;
+mod file;
 mod follower;
 mod journal;
 mod network;
@@ -32,7 +33,8 @@ mod _native {
         call::Call,
         chain::{ChainSubmitter, PendingBlock},
         client::Client,
-        follower::{Cursor, Follower},
+        file::verify_file_receipt,
+        follower::{Cursor, Follower, LedgerCursor, LedgerFollower},
         journal::Journal,
         network::{Network, Parameters, load_secret_key, verify_receipt},
         package::{build_package, compute_file_root, is_segment_proven},
@@ -44,6 +46,7 @@ mod _native {
         module.add("MAX_FILE_SIZE", PackageBuilder::max_file_len())?;
         module.add("MAX_REFINE_GAS", jam_types::max_refine_gas())?;
         module.add("PUBLISH_CODE_HASH", Program::Publish.code_hash().0)?;
+        module.add("PUBLISH_TRANSPOSED_CODE_HASH", Program::PublishTransposed.code_hash().0)?;
         module.add("SEGMENT_SIZE", coreguard_protocol::SEGMENT_LEN)
     }
 }

@@ -1,7 +1,7 @@
 //! Builds packages, and takes them and their outcomes back from Python.
 
 use bytes::Bytes;
-use coreguard_client::{PackageBuilder, SignedPackage, SubmitError, Work};
+use coreguard_client::{JournalEntry, PackageBuilder, SignedPackage, SubmitError, Work};
 use coreguard_protocol::{
     ChainView, CoreIndex, Hash, Package, ProvenSegment, RootIdentifier, SEGMENT_LEN, SigningKey,
     Slot, UnverifiedSegment, codec,
@@ -80,7 +80,8 @@ pub fn check_segment_index(index: i64) -> Result<u16> {
     })
 }
 
-/// Returns the encoding of the signed package.
+/// Returns the encoding of the signed package, and its extrinsic data if that is transposed.
+/// `package_hash` selects the layout of a package that was already issued.
 #[pyfunction]
 pub fn build_package(
     py: Python<'_>,
@@ -89,10 +90,30 @@ pub fn build_package(
     core: i64,
     work: WorkArgument,
     anchor_slot: Option<Slot>,
-) -> Result<Bytes> {
+    package_hash: Option<Hash>,
+) -> Result<(Bytes, Option<Bytes>)> {
     let (core, key) = (network.check_core(core)?, SigningKey::new(secret_key));
     let anchor_slot = anchor_slot.unwrap_or_else(|| network.parameters().get_current_slot());
-    py.detach(|| Ok(work.build_work()?.sign(network.0.network(), core, anchor_slot, &key).encoded))
+    py.detach(|| {
+        let (work, schedule) = (work.build_work()?, &network.0);
+        let issued = package_hash.and_then(|hash| {
+            let entry = JournalEntry { core, anchor_slot, package_hash: hash.into() };
+            work.restore_package(schedule.network(), entry, &key)
+        });
+        let SignedPackage { encoded, extrinsics, .. } = issued.unwrap_or_else(|| {
+            work.select_layout(schedule, anchor_slot).sign(
+                schedule.network(),
+                core,
+                anchor_slot,
+                &key,
+            )
+        });
+        let code_hash =
+            Package::decode(&encoded).map(|package| package.contents().items[0].code_hash);
+        let is_transposed =
+            code_hash.is_ok_and(|hash| hash == Program::PublishTransposed.code_hash());
+        Ok((encoded, is_transposed.then(|| extrinsics.concat().into())))
+    })
 }
 
 /// A `Package` of `values.py`.

@@ -19,7 +19,8 @@ use crate::{
     Error, FetchOptions, Recovery, Source, conflicts::race_candidates, guarantees::CONFLICT_TIMEOUT,
 };
 
-/// A longer chain can take the whole timeout, so it is refined only after all the disputed reports.
+/// The reports of earlier ancestors than its parents that are refined for a candidate, unless they are
+/// disputed too. A rollup's chain is as long as retention, and would take the whole timeout.
 const MAX_ANCESTOR_COUNT: usize = 8;
 const MAX_VERDICT_COUNT: usize = 1_024;
 const FETCH_OPTIONS: FetchOptions =
@@ -48,31 +49,21 @@ impl Recovery {
             if !has_equal_mappings {
                 self.sort_by_mappings(&mut candidates).boxed().await;
             }
-            let (mut remaining_count, mut proofs) = (MAX_ANCESTOR_COUNT, BTreeMap::new());
+            let mut proofs = BTreeMap::new();
             for guarantee in candidates {
                 let verdict = self.check_reproduced(guarantee, guarantees, refiner).await;
                 if verdict == Some(true)
                     && (has_equal_mappings
-                        || self
-                            .prove_mappings(guarantee, refiner, &mut remaining_count, &mut proofs)
-                            .await)
+                        || self.prove_mappings(guarantee, refiner, &mut proofs).await)
                 {
                     return Some(guarantee);
                 }
                 unrefuted.extend((verdict != Some(false)).then_some((guarantee, verdict)));
             }
-            remaining_count = usize::MAX;
-            for &(guarantee, verdict) in &unrefuted {
-                if verdict == Some(true)
-                    && (unrefuted.len() == 1
-                        || self
-                            .prove_mappings(guarantee, refiner, &mut remaining_count, &mut proofs)
-                            .await)
-                {
-                    return Some(guarantee);
-                }
+            match unrefuted[..] {
+                [(guarantee, Some(true))] => Some(guarantee),
+                _ => None,
             }
-            None
         };
         async move { timeout(4 * CONFLICT_TIMEOUT, select).await.ok()?.cloned() }.boxed()
     }
@@ -111,20 +102,21 @@ impl Recovery {
         })
     }
 
-    /// Returns whether refine reproduces every mapped root of `guarantee`, and theirs in turn. A sole
-    /// report of an ancestor proves nothing, since the correct one may never have been certified.
+    /// Returns whether refine reproduces every mapped root of `guarantee`, and theirs in turn, since the
+    /// correct report of an ancestor may never have been certified. An ancestor that has expired, or is
+    /// beyond `MAX_ANCESTOR_COUNT`, is proven by having only one root, as in an audit.
     fn prove_mappings<'a>(
         &'a self,
         guarantee: &'a VerifiedGuarantee,
         refiner: &'a Arc<dyn Refiner>,
-        remaining_count: &'a mut usize,
         proofs: &'a mut BTreeMap<(WorkPackageHash, SegmentTreeRoot), bool>,
     ) -> BoxFuture<'a, bool> {
         Box::pin(async move {
             // Each entry has a mapping, and the reproduced reports that may still prove it.
             let mut stack = vec![(None, vec![guarantee.clone()])];
-            // Candidates share what is proven. A failure may be due to an outage or `remaining_count`.
+            // Candidates share what is proven. A failure may be due to an outage.
             proofs.retain(|_, is_proven| *is_proven);
+            let mut remaining_count = MAX_ANCESTOR_COUNT;
             while let Some((mapping, reports)) = stack.last_mut() {
                 let Some(report) = reports.last() else {
                     stack.pop();
@@ -145,11 +137,18 @@ impl Recovery {
                 let keys = [GuaranteeKey::Package(hash)];
                 let found = self.find_guarantees(&keys, TrafficClass::Reads).await;
                 let (parents, mut reproduced) = (found.unwrap_or_default().concat(), Vec::new());
-                for parent in &parents {
-                    if parent.segments_root() != root || *remaining_count == 0 {
-                        continue;
-                    }
-                    *remaining_count -= 1;
+                let is_disputed = parents.iter().any(|parent| parent.segments_root() != root);
+                let is_too_distant = stack.len() > 1 && remaining_count == 0;
+                let is_sole_root = match parents.iter().all(|parent| self.may_be_expired(parent)) {
+                    true => self.fetch_expired_root(hash).await == Some(root),
+                    false => is_too_distant && !is_disputed,
+                };
+                if is_sole_root {
+                    proofs.insert((hash, root), true);
+                    continue;
+                }
+                remaining_count = remaining_count.saturating_sub(usize::from(stack.len() > 1));
+                for parent in parents.iter().filter(|parent| parent.segments_root() == root) {
                     if self.check_reproduced(parent, &parents, refiner).await == Some(true) {
                         reproduced.push(parent.clone());
                     }
@@ -158,6 +157,12 @@ impl Recovery {
             }
             false
         })
+    }
+
+    /// Returns the only root of the expired package with `hash`, if the validators confirm one.
+    async fn fetch_expired_root(&self, hash: WorkPackageHash) -> Option<SegmentTreeRoot> {
+        let (epoch, key) = (self.get_latest_epoch().ok()?, GuaranteeKey::Package(hash));
+        self.fetch_expired_roots(&epoch, &[key]).boxed().await.ok()?.remove(&key)
     }
 
     /// Returns whether refine gives the report of `guarantee` under its own mappings, or `None` if

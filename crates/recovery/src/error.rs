@@ -37,6 +37,8 @@ pub enum Error {
     RootUnavailable(SegmentTreeRoot),
     #[error("{actual} validators sent a valid assurance, but the quorum is {quorum}")]
     NoQuorum { actual: usize, quorum: usize },
+    #[error("{actual} validators named the roots of expired packages, but {quorum} must")]
+    TooFewRoots { actual: usize, quorum: usize },
     #[error(
         "too few validators answered the lookup, so the data may exist; check the connection to the network"
     )]
@@ -62,6 +64,7 @@ impl From<Error> for Refusal {
             Error::Unavailable { .. }
             | Error::InvalidEncoding { .. }
             | Error::RootUnavailable(_)
+            | Error::TooFewRoots { .. }
             | Error::Unreachable => Reason::ImportsUnavailable,
             Error::NoQuorum { .. } => Reason::NoQuorum,
             Error::NotSynced => Reason::NotSynced,

@@ -45,7 +45,25 @@ impl Recovery {
         keys: &[GuaranteeKey],
         class: TrafficClass,
     ) -> Result<Vec<Vec<VerifiedGuarantee>>, Error> {
-        let mut searches: Vec<_> = keys.iter().copied().map(Search::new).collect();
+        self.run_searches(keys.iter().copied().map(Search::new).collect(), class).await
+    }
+
+    /// As [`Self::find_guarantees`], but it also finds an uncertified package that only its signers
+    /// hold. An unknown key takes up to 900 ms longer while a validator is silent.
+    pub async fn find_uncertified_guarantees(
+        &self,
+        keys: &[GuaranteeKey],
+        class: TrafficClass,
+    ) -> Result<Vec<Vec<VerifiedGuarantee>>, Error> {
+        let create_search = |&key| Search { needs_all_answers: true, ..Search::new(key) };
+        self.run_searches(keys.iter().map(create_search).collect(), class).await
+    }
+
+    async fn run_searches(
+        &self,
+        mut searches: Vec<Search>,
+        class: TrafficClass,
+    ) -> Result<Vec<Vec<VerifiedGuarantee>>, Error> {
         let chunks = searches.chunks_mut(MAX_GUARANTEE_KEYS);
         try_join_all(chunks.map(|searches| self.search(searches, class))).await?;
         let options = FetchOptions { source: Source::Any, class, timeout: CONFLICT_TIMEOUT };
@@ -127,7 +145,10 @@ impl Recovery {
 
     async fn search_locally(&self, searches: &mut [Search]) {
         let Some(local) = self.inner.local.clone() else { return };
-        let (keys, is_synced) = (get_unresolved_keys(searches), local.is_synced());
+        // An overload delays the sync, and a poll for each import would then sustain the overload.
+        // See `journal/overload-feedback.md`.
+        let is_complete = local.is_synced() || !local.get_queueing_delay().is_zero();
+        let keys = get_unresolved_keys(searches);
         let find = move |(position, key)| (position, local.find_guarantees(key));
         let job = move || keys.into_iter().map(find).collect::<Vec<_>>();
         for (position, guarantees) in run_blocking(Pool::Short, job).await {
@@ -136,7 +157,7 @@ impl Recovery {
             // package hash it could give a false mapping.
             let is_root = matches!(search.key, GuaranteeKey::SegmentsRoot(_));
             search.is_corroborated |= match is_root {
-                true => is_synced && !guarantees.is_empty(),
+                true => is_complete && !guarantees.is_empty(),
                 false => guarantees.iter().any(|found| self.has_computed_mapping(found)),
             };
             guarantees.into_iter().for_each(|found| self.add_found(search, found));
@@ -181,7 +202,11 @@ impl Recovery {
         // At first only its guarantors hold an imported parent, and its shards delay their replies.
         // The other validators' denials would end every poll before those replies arrive.
         let is_import = self.inner.local.is_some() && class == TrafficClass::Critical;
-        let min_answer_count = if is_import { 2 * MAX_VALIDATOR_DENIAL_COUNT } else { 0 };
+        let min_answer_count = match searches.iter().any(|search| search.needs_all_answers) {
+            true => holders.len(),
+            false if is_import => 2 * MAX_VALIDATOR_DENIAL_COUNT,
+            false => 0,
+        };
 
         for retry_index in 0.. {
             let is_last = Instant::now() >= settle_time;

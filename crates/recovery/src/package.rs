@@ -4,7 +4,7 @@ use coreguard_protocol::{Package, VerifiedGuarantee, WorkPackageHash, messages::
 use coreguard_request::{gather::Failure, methods::GetPackage};
 use tokio::time::sleep;
 
-use crate::{Error, FetchOptions, Recovery, race_with_fallback, recovery::Fetch};
+use crate::{Error, FetchOptions, Recovery, peers::Holder, race_with_fallback, recovery::Fetch};
 
 impl Recovery {
     /// Returns the work package that `guarantee` names, without its extrinsics and imported data.
@@ -27,14 +27,44 @@ impl Recovery {
         let indices = self.parameters().list_parent_holders(package_hash);
         let mut holders = self.rank_validators(&*self.get_latest_epoch()?, indices.into_iter());
         holders.retain(|holder| holder.id != self.inner.endpoint.local_id());
-        let (candidates, fetch) = (self.plan_single_request(holders, 0), &Fetch::start(options));
-        let request = &PackageRequest { package_hash, erasure_root: Default::default() };
-        let request_package = |holder| async move {
+        let request = PackageRequest { package_hash, erasure_root: Default::default() };
+        Ok(self.request_package(holders, request, &Fetch::start(options)).await)
+    }
+
+    /// As [`Self::fetch_package_header`], but returns `None` where that would decode the bundle.
+    pub async fn fetch_cached_package(
+        &self,
+        guarantee: &VerifiedGuarantee,
+        options: FetchOptions,
+    ) -> Result<Option<Package>, Error> {
+        let package_hash = guarantee.package_hash();
+        let request = PackageRequest { package_hash, erasure_root: guarantee.erasure_root() };
+        let holders = self.rank_package_sources(guarantee)?;
+        Ok(self.request_package(holders, request, &Fetch::start(options)).await)
+    }
+
+    /// Returns the guarantors, and the holder of the bundle's first shard.
+    fn rank_package_sources(&self, guarantee: &VerifiedGuarantee) -> Result<Vec<Holder>, Error> {
+        let first_holder = self.parameters().get_shard_holder(guarantee.core(), 0);
+        let mut holders = self.rank_guarantors(guarantee);
+        holders
+            .extend(self.rank_validators(&*self.get_latest_epoch()?, [first_holder].into_iter()));
+        holders.sort_by_key(|holder| !holder.is_connected);
+        Ok(holders)
+    }
+
+    async fn request_package(
+        &self,
+        holders: Vec<Holder>,
+        request: PackageRequest,
+        fetch: &Fetch,
+    ) -> Option<Package> {
+        let (candidates, request) = (self.plan_single_request(holders, 0), &request);
+        let ask_holder = |holder| async move {
             let reply = self.call_holder::<GetPackage>(holder, fetch, request, usize::MAX).await?;
-            decode_package(&reply, package_hash).ok_or(Failure::Invalid)
+            decode_package(&reply, request.package_hash).ok_or(Failure::Invalid)
         };
-        let replies = self.collect(candidates, fetch.deadline.clone(), request_package).await;
-        Ok(replies.into_values().next())
+        self.collect(candidates, fetch.deadline.clone(), ask_holder).await.into_values().next()
     }
 
     /// Returns the package that `guarantee` names. If neither a guarantor's cache nor the bundle's
@@ -53,31 +83,16 @@ impl Recovery {
         if let Some(package) = last_package.filter(|package| package.hash() == package_hash) {
             return Ok(package);
         }
-        let decode = |bytes: &[u8]| decode_package(bytes, package_hash);
-        let first_holder = self.parameters().get_shard_holder(guarantee.core(), 0);
-        let mut holders = self.rank_guarantors(guarantee);
-        holders
-            .extend(self.rank_validators(&*self.get_latest_epoch()?, [first_holder].into_iter()));
-        holders.sort_by_key(|holder| !holder.is_connected);
+        let holders = self.rank_package_sources(guarantee)?;
         let fallback_delay = self.get_fallback_delay(&holders);
-        let candidates = self.plan_single_request(holders, 0);
-
-        let request = &PackageRequest { package_hash, erasure_root: guarantee.erasure_root() };
-        let request_package = |holder| async move {
-            let reply = self.call_holder::<GetPackage>(holder, fetch, request, usize::MAX).await?;
-            decode(&reply).ok_or(Failure::Invalid)
-        };
-        let from_holder = async {
-            self.collect(candidates, fetch.deadline.clone(), request_package)
-                .await
-                .into_values()
-                .next()
-        };
+        let request = PackageRequest { package_hash, erasure_root: guarantee.erasure_root() };
+        let from_holder = self.request_package(holders, request, fetch);
         let from_shards = async {
             let bundle_len = guarantee.report().package_spec.len as usize;
             let _permit = self.reserve_memory(bundle_len, 1, fetch).await?;
             let bundle = self.decode_bundle(guarantee, fetch).await?;
-            decode(&bundle).ok_or(Error::InvalidEncoding { package: package_hash })
+            decode_package(&bundle, package_hash)
+                .ok_or(Error::InvalidEncoding { package: package_hash })
         };
         let package = race_with_fallback(from_holder, sleep(fallback_delay), from_shards).await?;
         self.inner.state.lock().last_package = Some(package.clone());

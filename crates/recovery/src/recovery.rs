@@ -166,7 +166,10 @@ impl Recovery {
 
     /// Returns the best estimate of the slot that decides what has expired.
     pub fn get_retention_slot(&self) -> Slot {
-        self.get_slot().saturating_sub(self.inner.state.lock().clock_lead_slots)
+        match &self.inner.local {
+            Some(local) => local.get_retention_slot(),
+            None => self.get_slot().saturating_sub(self.inner.state.lock().clock_lead_slots),
+        }
     }
 
     pub(crate) fn get_guarantee_epoch(&self, guarantee: &VerifiedGuarantee) -> EpochIndex {
@@ -182,8 +185,8 @@ impl Recovery {
         guarantee.is_expired(self.parameters(), self.get_retention_slot())
     }
 
-    /// Fails if a validator must not import `guarantee`. A client tries every read, since validators
-    /// keep the data that a jump of the network's time has overtaken.
+    /// Fails if a validator must not import `guarantee`. A client tries every read, since it may
+    /// not know the ledger's head.
     pub(crate) fn check_readable(&self, guarantee: &VerifiedGuarantee) -> Result<(), Error> {
         if self.inner.local.is_some() { self.check_retention(guarantee) } else { Ok(()) }
     }

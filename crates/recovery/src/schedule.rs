@@ -1,18 +1,15 @@
-//! Fetches schedule records from peers (CE 233, or CE 210 from release 0.1.0).
+//! Requests schedule records from peers (CE 233).
 
-use std::{cmp::Ordering, ops::Range, sync::Arc, time::Duration};
+use std::{cmp::Ordering, sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use coreguard_ledger::VoterKeys;
 use coreguard_network::{Endpoint, TrafficClass};
 use coreguard_protocol::{
-    ChainView, EpochIndex, PeerDetails, RecordList, Schedule, ScheduleError, Slot, codec,
+    ChainView, EpochIndex, PeerDetails, Schedule, Slot,
     messages::{GuaranteeLookup, ScheduleRequest},
 };
-use coreguard_request::{
-    CallError, call,
-    methods::{GetSchedule, GetScheduleRange},
-};
-use coreguard_runtime::{Pool, run_blocking};
+use coreguard_request::{CallError, call, methods::GetScheduleRange};
 use tokio::{
     sync::{Mutex, MutexGuard},
     time::timeout,
@@ -20,17 +17,7 @@ use tokio::{
 
 use crate::Recovery;
 
-const PAGE_TIMEOUT: Duration = Duration::from_secs(5);
-
-/// Why a peer supplied no records.
-#[derive(Debug, thiserror::Error)]
-#[allow(missing_docs)]
-pub enum ScheduleFetchError {
-    #[error(transparent)]
-    Call(#[from] CallError),
-    #[error(transparent)]
-    Invalid(#[from] ScheduleError),
-}
+pub(crate) const PAGE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Lets concurrent calls share one search for records.
 ///
@@ -57,13 +44,19 @@ impl RecordSearchLock {
     }
 }
 
-/// Adds peers' records to `schedule`.
+/// What a search needs to add peers' final records to `schedule`.
 #[derive(Clone)]
 #[allow(missing_docs)]
 pub struct ScheduleFetcher {
     pub endpoint: Endpoint,
     pub schedule: Arc<Schedule>,
     pub class: TrafficClass,
+    /// Whether records that no bootstrap peer sends need a proof by more than a third of a known roster.
+    pub needs_known_signers: bool,
+    /// The BLS keys of the last verified head.
+    pub(crate) voter_keys: Arc<parking_lot::Mutex<Option<VoterKeys>>>,
+    /// The first epoch of the last signed record that its senders could not prove to be final.
+    pub(crate) unproven_epoch: Arc<parking_lot::Mutex<Option<EpochIndex>>>,
     /// Lets the concurrent replies of a lookup share one search.
     pub(crate) search_lock: Arc<RecordSearchLock>,
 }
@@ -71,31 +64,21 @@ pub struct ScheduleFetcher {
 impl ScheduleFetcher {
     /// Creates a fetcher whose requests have traffic class `class`.
     pub fn new(endpoint: Endpoint, schedule: Arc<Schedule>, class: TrafficClass) -> Self {
-        Self { endpoint, schedule, class, search_lock: Arc::default() }
-    }
-
-    /// Fetches the missing records of `epochs`, until none is missing or `peer` has no more.
-    pub async fn fetch_epochs(
-        &self,
-        peer: &PeerDetails,
-        epochs: Range<EpochIndex>,
-    ) -> Result<(), ScheduleFetchError> {
-        let mut last_request = None;
-        while let Some(request) = self.schedule.find_missing(epochs.clone())
-            && last_request.replace(request) != Some(request)
-        {
-            self.fetch_page(peer, request).await?;
+        let (voter_keys, unproven_epoch, search_lock) = Default::default();
+        Self {
+            endpoint,
+            schedule,
+            class,
+            needs_known_signers: false,
+            voter_keys,
+            unproven_epoch,
+            search_lock,
         }
-        Ok(())
     }
 
-    /// Sends `request` to `peer`, and inserts the records of its reply.
-    pub async fn fetch_page(
-        &self,
-        peer: &PeerDetails,
-        request: ScheduleRequest,
-    ) -> Result<(), ScheduleFetchError> {
-        self.insert_page(request, self.request_page(peer, request).await?).await
+    /// Returns a missing epoch for which a peer has sent a signed record without a proof.
+    pub fn get_unproven_epoch(&self) -> Option<EpochIndex> {
+        self.unproven_epoch.lock().filter(|&epoch| self.schedule.get_epoch(epoch).is_none())
     }
 
     /// Returns the unverified reply of `peer` to `request`.
@@ -105,36 +88,7 @@ impl ScheduleFetcher {
         request: ScheduleRequest,
     ) -> Result<Bytes, CallError> {
         let reply = call::<GetScheduleRange>(&self.endpoint, peer, self.class, &request);
-        match timeout(PAGE_TIMEOUT, reply).await? {
-            Err(error) if error.is_unsupported() => self.request_list_as_page(peer, request).await,
-            result => result,
-        }
-    }
-
-    /// As [`Self::request_page`], over CE 210. That cannot select the changes of authority, so the
-    /// page has every record from `request.gap_start` on.
-    async fn request_list_as_page(
-        &self,
-        peer: &PeerDetails,
-        request: ScheduleRequest,
-    ) -> Result<Bytes, CallError> {
-        let reply = call::<GetSchedule>(&self.endpoint, peer, self.class, &request.gap_start);
-        let (message, schedule) = (timeout(PAGE_TIMEOUT, reply).await??, self.schedule.clone());
-        run_blocking(Pool::Short, move || {
-            let RecordList(records) = codec::decode(&message)?;
-            Ok(schedule.encode_records(&request, records.into_iter()))
-        })
-        .await
-    }
-
-    /// Verifies and inserts the records of `page`, which is a reply to `request`.
-    pub async fn insert_page(
-        &self,
-        request: ScheduleRequest,
-        page: Bytes,
-    ) -> Result<(), ScheduleFetchError> {
-        let schedule = self.schedule.clone();
-        Ok(run_blocking(Pool::Short, move || schedule.insert_page(&request, &page)).await?)
+        timeout(PAGE_TIMEOUT, reply).await?
     }
 }
 

@@ -24,6 +24,8 @@ pub(crate) struct Search {
     pub has_unsynced_reply: bool,
     /// The epoch of a guarantee that could not be verified for lack of its schedule record.
     pub unknown_epoch: Option<EpochIndex>,
+    /// Whether the last poll waits for every validator, and not only for two thirds of denials.
+    pub needs_all_answers: bool,
 }
 
 /// What one poll requires of each search at present.
@@ -48,6 +50,7 @@ impl Search {
             holders: BTreeSet::new(),
             has_unsynced_reply: false,
             unknown_epoch: None,
+            needs_all_answers: false,
         }
     }
 

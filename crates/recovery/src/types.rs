@@ -5,7 +5,8 @@ use std::time::Duration;
 use coreguard_coding::Exports;
 use coreguard_network::TrafficClass;
 use coreguard_protocol::{
-    Package, PeerId, SegmentTreeRoot, VerifiedGuarantee, WorkPackageHash, messages::GuaranteeKey,
+    Package, PeerId, SegmentTreeRoot, Slot, VerifiedGuarantee, WorkPackageHash,
+    messages::GuaranteeKey,
 };
 
 /// Settings of a [`Recovery`](crate::Recovery).
@@ -33,6 +34,9 @@ impl Default for RecoveryConfig {
 pub trait LocalSource: Send + Sync {
     /// Returns whether the store has every guarantee that its peers hold.
     fn is_synced(&self) -> bool;
+
+    /// Returns the slot that decides what has expired, by the ledger's head.
+    fn get_retention_slot(&self) -> Slot;
 
     /// Returns how long this validator's tasks wait for a CPU.
     fn get_queueing_delay(&self) -> Duration;

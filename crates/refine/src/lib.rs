@@ -10,6 +10,7 @@ mod programs;
 mod pvm;
 mod refiner;
 mod report;
+mod transposition;
 
 pub use authorizer::BuilderAuthorizer;
 pub use control::RefineControl;
@@ -23,3 +24,4 @@ pub use refiner::{ItemInput, ItemOutput, RefineFailure, Refiner, WorkError, can_
 pub use report::{
     ComputedReport, RefinedBundle, ReportError, compute_report, is_report_of, refine_bundle,
 };
+pub use transposition::{Transposition, has_overlapping_shards};

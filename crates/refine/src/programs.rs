@@ -4,8 +4,11 @@ use std::{convert::Infallible, ops::Range};
 
 use coreguard_protocol::{CodeHash, SEGMENT_LEN, hex::to_hex};
 use jam_std_common::hash_raw;
+use jam_types::WorkItem;
 
-use crate::{ItemInput, ItemOutput, RefineFailure, Refiner, WorkError};
+use crate::{
+    ItemInput, ItemOutput, RefineFailure, Refiner, WorkError, transposition::run_transposed,
+};
 
 /// Reading or writing this many bytes costs one unit of gas, as one round does.
 const BYTES_PER_GAS: usize = 8;
@@ -21,17 +24,21 @@ pub enum Program {
     /// Exports its extrinsics, concatenated and padded with zeros to whole segments. Its output
     /// is their length, as 4 little-endian bytes.
     Publish,
+    /// As `Publish`, for a file whose extrinsics have the layout of [`Transposition`](crate::Transposition).
+    /// Validators then store and receive it once instead of twice.
+    PublishTransposed,
 }
 
 impl Program {
     /// Every built-in program.
-    pub const ALL: [Self; 2] = [Self::Compute, Self::Publish];
+    pub const ALL: [Self; 3] = [Self::Compute, Self::Publish, Self::PublishTransposed];
 
     /// Returns the hash by which a work item selects this program.
     pub fn code_hash(self) -> CodeHash {
         let name: &[u8] = match self {
             Self::Compute => b"coreguard/program/compute/1",
             Self::Publish => b"coreguard/program/publish/1",
+            Self::PublishTransposed => b"coreguard/program/publish-transposed/1",
         };
         hash_raw(name).into()
     }
@@ -39,6 +46,11 @@ impl Program {
     /// Returns the program that `code_hash` selects.
     pub fn from_code_hash(code_hash: &CodeHash) -> Option<Self> {
         Self::ALL.into_iter().find(|program| program.code_hash() == *code_hash)
+    }
+
+    /// Returns whether the program exports a file, and outputs its length.
+    pub fn is_publishing(self) -> bool {
+        matches!(self, Self::Publish | Self::PublishTransposed)
     }
 
     /// Runs `round_count` rounds of [`Program::Compute`]. Each depends on the one before it.
@@ -56,25 +68,31 @@ impl Program {
     fn run(self, input: &ItemInput<'_>) -> Result<ItemOutput, RefineFailure> {
         let item = input.item;
         let round_count = match (self, item.payload.first_chunk()) {
-            (Self::Publish, _) => 0,
+            (Self::Publish | Self::PublishTransposed, _) => 0,
             (Self::Compute, Some(bytes)) => u64::from_le_bytes(*bytes),
             (Self::Compute, None) => return Ok(ItemOutput::from_error(WorkError::Panic, 0)),
         };
-        let exports_len = usize::from(item.export_count) * SEGMENT_LEN;
-        let input_len = item.payload.len()
-            + item.extrinsic_size() as usize
-            + input.imports.as_flattened().len();
-        let gas_used =
-            round_count.saturating_add((input_len + exports_len).div_ceil(BYTES_PER_GAS) as u64);
+        let gas_used = compute_gas(item, round_count);
         if gas_used > item.refine_gas_limit {
             return Ok(ItemOutput::from_error(WorkError::OutOfGas, item.refine_gas_limit));
         }
         let (output, exports) = match self {
             Self::Compute => run_compute(input, round_count)?,
             Self::Publish => run_publish(input)?,
+            Self::PublishTransposed => match run_transposed(input)? {
+                Some([output, exports]) => (output, exports),
+                None => return Ok(ItemOutput::from_error(WorkError::Panic, 0)),
+            },
         };
         Ok(ItemOutput { result: Ok(output), exports, gas_used })
     }
+}
+
+/// Returns the gas of a built-in program that runs `round_count` rounds for `item`.
+pub(crate) fn compute_gas(item: &WorkItem, round_count: u64) -> u64 {
+    let segment_count = item.import_segments.len() + usize::from(item.export_count);
+    let len = item.payload.len() + item.extrinsic_size() as usize + segment_count * SEGMENT_LEN;
+    round_count.saturating_add(len.div_ceil(BYTES_PER_GAS) as u64)
 }
 
 fn run_round_range(state: u64, rounds: Range<u64>) -> u64 {

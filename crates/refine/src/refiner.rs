@@ -33,6 +33,8 @@ pub struct ItemInput<'a> {
     pub extrinsics: Vec<&'a [u8]>,
     /// The item's imported segments, in order.
     pub imports: &'a [[u8; SEGMENT_LEN]],
+    /// The concatenation of `extrinsics`.
+    pub(crate) joined_extrinsics: &'a [u8],
     control: &'a RefineControl,
 }
 
@@ -53,13 +55,14 @@ impl<'a> ItemInput<'a> {
         let mut remaining_imports = bundle[package.imports_offset()..].as_chunks().0;
         let inputs = package.contents().items.iter().map(|item| {
             let imports = remaining_imports.split_off(..item.import_segments.len());
+            let joined_extrinsics = &remaining_extrinsics[..item.extrinsic_size() as usize];
             let extrinsics = item
                 .extrinsics
                 .iter()
                 .map(|spec| remaining_extrinsics.split_off(..spec.len as usize));
             let (imports, extrinsics) =
                 imports.zip(extrinsics.collect()).expect("the bundle is complete");
-            Self { package, item, extrinsics, imports, control }
+            Self { package, item, extrinsics, imports, joined_extrinsics, control }
         });
         inputs.collect()
     }

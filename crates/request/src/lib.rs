@@ -9,7 +9,6 @@ pub mod format;
 pub mod gather;
 pub mod methods;
 mod progress;
-pub mod seals;
 
 pub use call::{CallError, Replies, call, call_short, find_refusal, start_call, to_refusal};
 pub use gather::{Decision, Fanout};

@@ -3,7 +3,7 @@
 //! The streams that carry a bundle or a pushed shard are not here: their recipient acts on each
 //! message, or reserves its memory, before the next arrives.
 
-use std::{collections::BTreeSet, ops::Range};
+use std::collections::BTreeSet;
 
 use coreguard_protocol::{
     AddressAnnouncement, Assurance, CoreIndex, EpochIndex, ErasureRoot, Hash, MAX_ANNOUNCEMENT_LEN,
@@ -68,9 +68,6 @@ define_methods! {
     FindDeletedExporter = FIND_DELETED_EXPORTER: Small<SegmentTreeRoot> => Small<Option<Slot>>;
     ListGuarantees = LIST_GUARANTEES:
         Small<ListRequest> => Encoded<ListResponse, MAX_LIST_RESPONSE_LEN>;
-    GetSeal = GET_SEAL: Encoded<SealRequest, MAX_SEAL_REQUEST_LEN> => Encoded<Seal, MAX_SEAL_LEN>;
-    GetSlotLists = GET_SLOT_LISTS:
-        Encoded<SlotListsRequest, MAX_SEAL_REQUEST_LEN> => Sequence<SlotList, MAX_SLOT_LISTS_LEN>;
     GetAssurance = GET_ASSURANCE: Small<WorkReportHash> => Small<Assurance>;
 
     PushShards = PUSH_SHARDS:
@@ -82,9 +79,6 @@ define_methods! {
     RepairShards = REPAIR_SHARDS:
         Encoded<RepairRequest, MAX_REPAIR_REQUEST_LEN> => Encoded<RepairReply, MAX_DATA_LEN>;
     CheckShards = CHECK_SHARDS: Positions => Encoded<Vec<bool>, MAX_POSITIONS_LEN>;
-    CheckCertified = CHECK_CERTIFIED: Positions => Encoded<Vec<bool>, MAX_POSITIONS_LEN>;
-    ListMissingShards = LIST_MISSING_SHARDS:
-        Small<Range<Slot>> => Encoded<Vec<ListPosition>, MAX_LIST_RESPONSE_LEN>;
     ConfirmHoldings = CONFIRM_HOLDINGS: Small<HoldingsRequest> => Small<bool>;
     GetBundleShard = GET_BUNDLE_SHARD: Small<ShardRequest> => (Data, Justification);
     GetSegmentShards = GET_SEGMENT_SHARDS: ReadRequests<SegmentShardsRequest> => Data;
@@ -102,7 +96,6 @@ define_methods! {
 
     GetNodeStatus = GET_NODE_STATUS: () => Small<NodeStatus>;
     GetNetworkTime = GET_NETWORK_TIME: () => Small<NetworkTime>;
-    GetRetentionTime = GET_RETENTION_TIME: () => Small<Option<u64>>;
     GetCustodyStatus = GET_CUSTODY_STATUS: () => Small<CustodyStatus>;
     GetRepairStatus = GET_REPAIR_STATUS: () => Encoded<RepairStatus, MAX_REPAIR_STATUS_LEN>;
     ConfirmHandover = CONFIRM_HANDOVER:
@@ -119,8 +112,6 @@ define_methods! {
     GetSchedule = GET_SCHEDULE: Small<EpochIndex> => Records;
     GetScheduleRange = GET_SCHEDULE_RANGE: Small<ScheduleRequest> => Records;
     OfferSchedule = OFFER_SCHEDULE: Records => Small<EpochIndex>;
-    GetProposal = GET_PROPOSAL: Small<EpochIndex> => Records;
-    OfferProposal = OFFER_PROPOSAL: Records => Small<bool>;
 
     SubmitTicket = SUBMIT_TICKET: Small<TicketMessage> => ();
     ForwardTicket = FORWARD_TICKET: Small<TicketMessage> => ();

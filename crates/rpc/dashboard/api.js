@@ -63,6 +63,11 @@
  * @property {number} missing_bytes
  * @property {number | null} remaining_ms
  *
+ * @typedef {object} Ledger
+ * @property {number} height Zero before the first block.
+ * @property {number} age_ms
+ * @property {boolean} is_halted
+ *
  * @typedef {object} Dashboard
  * @property {string} network_id
  * @property {Parameters} parameters
@@ -72,6 +77,7 @@
  * @property {number | null} validator_index
  * @property {string | null} readiness_error
  * @property {Health} health
+ * @property {Ledger} ledger
  * @property {Overload[]} overloads
  * @property {Repair | null} repair
  * @property {number} recovery_threshold

@@ -1,7 +1,7 @@
 // The validator's verdict on the network, in words.
 
-/** @import { Dashboard, Health, Overload, Stall, Tone } from "./api.js" */
-import { createVerdict, formatCount, formatIndices } from "./elements.js";
+/** @import { Dashboard, Health, Ledger, Overload, Stall, Tone } from "./api.js" */
+import { createVerdict, formatCount, formatDuration, formatIndices } from "./elements.js";
 
 const MAX_OVERLOAD_COUNT = 4;
 
@@ -43,6 +43,21 @@ export function createHealth({ health, quorum, overloads }) {
   const verdict = createVerdict([VERDICT_LABELS[health.verdict][0], describeHealth(health, quorum)]);
   // Without a quorum, no rotation resumes a core.
   return isOutage(health) ? [verdict] : [verdict, ...health.stalls.map(createStall), ...overloadVerdicts];
+}
+
+/**
+ * Returns a verdict only for a halt.
+ * @param {Dashboard} dashboard
+ */
+export function createHalt({ health, ledger }) {
+  if (!ledger.is_halted || isSlotUnconfirmed(health)) return [];
+  const text = `The ledger is halted, or this validator is cut off from it: no block for ${formatDuration(ledger.age_ms)}. The final order, expiry and deletion wait for the next one.`;
+  return [createVerdict(["error", text])];
+}
+
+/** @param {Ledger} ledger */
+export function describeHead({ height, age_ms }) {
+  return height === 0 ? "no block yet" : `block ${formatCount(height)}, ${formatDuration(age_ms)} old`;
 }
 
 /**

@@ -17,7 +17,14 @@ import {
   STATE_LABELS,
   setContent,
 } from "./elements.js";
-import { createHealth, isOutage, isSlotUnconfirmed, VERDICT_LABELS } from "./health.js";
+import {
+  createHalt,
+  createHealth,
+  describeHead,
+  isOutage,
+  isSlotUnconfirmed,
+  VERDICT_LABELS,
+} from "./health.js";
 
 const MAX_PROBLEM_COUNT = 12;
 const LOW_DISK_RATIO = 0.1;
@@ -50,7 +57,7 @@ export function renderPanels(dashboard, selection) {
     "clock",
     `Slot ${slot}`,
     createNote(
-      ` · epoch ${Math.floor(slot / parameters.epoch_slots)} · ${formatDuration(parameters.slot_ms)} per slot`,
+      ` · epoch ${Math.floor(slot / parameters.epoch_slots)} · ${formatDuration(parameters.slot_ms)} per slot · ${describeHead(dashboard.ledger)}`,
     ),
   );
   setContent(
@@ -60,7 +67,7 @@ export function renderPanels(dashboard, selection) {
       .map(([state, text]) => createLabel(state, text, "li")),
   );
   setContent("tiles", ...createTiles(dashboard));
-  setContent("health", ...createHealth(dashboard));
+  setContent("health", ...createHealth(dashboard), ...createHalt(dashboard));
   setContent("problems", ...createProblems(dashboard, selection), ...createRefusals(dashboard));
   setContent("stages", createStages(dashboard));
   setContent("peers", ...createPeers(dashboard));

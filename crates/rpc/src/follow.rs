@@ -1,9 +1,12 @@
-//! `coreguard_subscribePackages`: the client's follower, as a subscription.
+//! `coreguard_subscribePackages` and `coreguard_subscribeFinalPackages`: the client's followers, as
+//! subscriptions.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, str::FromStr};
 
-use coreguard_client::{Cursor, Follower, PackageFilter};
-use coreguard_protocol::{CoreIndex, Slot};
+use coreguard_client::{
+    Cursor, FinalPackage, Follower, LedgerCursor, LedgerFollower, PackageFilter,
+};
+use coreguard_protocol::{CoreIndex, Network, Slot};
 use jsonrpsee::{PendingSubscriptionSink, core::SubscriptionResult};
 use serde::{Deserialize, Serialize};
 
@@ -37,6 +40,42 @@ pub enum FollowParam {
     },
 }
 
+impl FollowParam {
+    fn includes_idle_cursors(&self) -> bool {
+        let (Self::New { include_idle_cursors, .. } | Self::Resumed { include_idle_cursors, .. }) =
+            self;
+        *include_idle_cursors
+    }
+
+    fn into_cursor<C: FromStr<Err = coreguard_client::Error>>(
+        self,
+        network: &Network,
+        create_cursor: fn(&Network, PackageFilter, Slot) -> C,
+        get_filter: fn(&C) -> &PackageFilter,
+    ) -> Result<C, Error> {
+        let cursor = match self {
+            Self::Resumed { cursor, .. } => cursor.parse().map_err(Error::InvalidStart)?,
+            Self::New { cores, from_slot, builder, .. } => {
+                let filter = PackageFilter { cores, builder: builder.map(|key| key.0.0.into()) };
+                create_cursor(network, filter, from_slot.unwrap_or(0))
+            }
+        };
+        match get_filter(&cursor).cores.len() {
+            1..=MAX_FOLLOWED_CORES => Ok(cursor),
+            actual => Err(Error::CoreCount { limit: MAX_FOLLOWED_CORES, actual }),
+        }
+    }
+}
+
+/// A package of the final order, and the cursor that resumes after it.
+#[derive(Serialize)]
+pub struct FinalPackageView {
+    guarantee: GuaranteeView,
+    height: u64,
+    index: u32,
+    cursor: String,
+}
+
 /// A certified package, and the cursor that resumes after it.
 #[derive(Serialize)]
 pub struct FollowedPackage {
@@ -63,8 +102,7 @@ impl Backend {
         pending: PendingSubscriptionSink,
         start: FollowParam,
     ) -> SubscriptionResult {
-        let (FollowParam::New { include_idle_cursors, .. }
-        | FollowParam::Resumed { include_idle_cursors, .. }) = start;
+        let include_idle_cursors = start.includes_idle_cursors();
         let (mut follower, _reservation) = match self.create_follower(call, start).await {
             Ok(created) => created,
             Err(error) => {
@@ -102,17 +140,52 @@ impl Backend {
         start: FollowParam,
     ) -> Result<(Follower, Reservation), Error> {
         let (reservation, client) = (call.reserve_follower()?, self.get_client().await?);
-        let cursor = match start {
-            FollowParam::Resumed { cursor, .. } => cursor.parse().map_err(Error::InvalidStart)?,
-            FollowParam::New { cores, from_slot, builder, .. } => {
-                let filter = PackageFilter { cores, builder: builder.map(|key| key.0.0.into()) };
-                Cursor::new(client.network(), filter, from_slot.unwrap_or(0))
+        let cursor = start.into_cursor(client.network(), Cursor::new, Cursor::filter)?;
+        Ok((client.follow(cursor).map_err(Error::InvalidStart)?, reservation))
+    }
+
+    /// As [`Self::send_packages`], in the final order.
+    pub async fn send_final_packages(
+        &self,
+        call: &Call,
+        pending: PendingSubscriptionSink,
+        start: FollowParam,
+    ) -> SubscriptionResult {
+        let include_idle_cursors = start.includes_idle_cursors();
+        let (mut follower, _reservation) = match self.create_ledger_follower(call, start).await {
+            Ok(created) => created,
+            Err(error) => {
+                pending.reject(error).await;
+                return Ok(());
             }
         };
-        let actual = cursor.filter().cores.len();
-        if !(1..=MAX_FOLLOWED_CORES).contains(&actual) {
-            return Err(Error::CoreCount { limit: MAX_FOLLOWED_CORES, actual });
-        }
-        Ok((client.follow(cursor).map_err(Error::InvalidStart)?, reservation))
+        let sink = pending.accept().await?;
+        run_until_closed(&sink, async {
+            loop {
+                let (package, cursor) =
+                    (follower.advance_cursor().await?, follower.cursor().to_string());
+                if let Some(FinalPackage { guarantee, height, index }) = package {
+                    let guarantee =
+                        GuaranteeView::fetch(self.get_client().await?, &guarantee, Some(true))
+                            .await;
+                    send_item(&sink, &FinalPackageView { guarantee, height, index, cursor })
+                        .await?;
+                } else if include_idle_cursors {
+                    send_item(&sink, &IdleCursor { cursor }).await?;
+                }
+            }
+        })
+        .await
+    }
+
+    async fn create_ledger_follower(
+        &self,
+        call: &Call,
+        start: FollowParam,
+    ) -> Result<(LedgerFollower, Reservation), Error> {
+        let (reservation, client) = (call.reserve_follower()?, self.get_client().await?);
+        let cursor =
+            start.into_cursor(client.network(), LedgerCursor::new, LedgerCursor::filter)?;
+        Ok((client.follow_ledger(cursor).map_err(Error::InvalidStart)?, reservation))
     }
 }

@@ -71,6 +71,9 @@ pub trait Coreguard {
     #[subscription(name = "subscribePackages", item = FollowedPackage, with_extensions)]
     async fn subscribe_packages(&self, start: FollowParam) -> SubscriptionResult;
 
+    #[subscription(name = "subscribeFinalPackages", item = FinalPackageView, with_extensions)]
+    async fn subscribe_final_packages(&self, start: FollowParam) -> SubscriptionResult;
+
     #[subscription(name = "subscribeTickets", item = TicketEventView)]
     async fn subscribe_tickets(&self) -> SubscriptionResult;
 }
@@ -171,6 +174,15 @@ impl CoreguardServer for Arc<Backend> {
         self.send_packages(Call::from_extensions(extensions), pending, start).await
     }
 
+    async fn subscribe_final_packages(
+        &self,
+        pending: PendingSubscriptionSink,
+        extensions: &Extensions,
+        start: FollowParam,
+    ) -> SubscriptionResult {
+        self.send_final_packages(Call::from_extensions(extensions), pending, start).await
+    }
+
     async fn subscribe_tickets(&self, pending: PendingSubscriptionSink) -> SubscriptionResult {
         relay_events(pending, self.node.subscribe(), |event| match event {
             Event::TicketPooled { epoch, ticket } => {
@@ -215,9 +227,7 @@ impl Backend {
             return Ok(state);
         };
         let slot = guarantee.anchor_slot();
-        let (overtaken_ranges, first_retained) =
-            client.find_listed_anchors(slot..slot.saturating_add(1)).await?;
-        if first_retained > slot && overtaken_ranges.is_empty() {
+        if client.find_first_retained_anchor(slot).await? > slot {
             return Ok(PackageState::Unknown);
         }
         // Without proof of its exclusion, the package is still guaranteed.

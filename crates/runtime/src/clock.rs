@@ -76,6 +76,14 @@ impl FlooredClock {
         *self.floor.write() = TokioClock::new(floor);
     }
 
+    /// As [`Self::set_floor`], unless the floor is already later.
+    pub fn raise_floor(&self, floor: Duration) {
+        let mut current = self.floor.write();
+        if floor > current.now() {
+            *current = TokioClock::new(floor);
+        }
+    }
+
     /// Returns how far this clock is ahead of the wall clock.
     pub fn get_offset(&self) -> Duration {
         self.get_offset_from(self.wall_clock.now())

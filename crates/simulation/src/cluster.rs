@@ -217,6 +217,29 @@ impl Cluster {
         self.network_clock.set_offset(time_ms as i64 - self.clock.now().as_millis() as i64);
     }
 
+    fn count_slow_clocks(&self) -> usize {
+        self.hosts.iter().filter(|host| host.clock.now() < self.network_clock.now()).count()
+    }
+
+    /// Tells the observer whether the network may lose time now. A validator supplies its time if it signs
+    /// and `is_reachable`.
+    pub(crate) fn record_outage(&self, is_reachable: impl Fn(HostIndex) -> bool) {
+        let (parameters, slot) = (self.parameters(), self.get_slot());
+        let hosts = (0..parameters.validator_count).map(|index| self.get_holder(index, slot));
+        let statuses = hosts
+            .filter(|&host| is_reachable(host))
+            .filter_map(|host| self.get_host(host).get_status());
+        let signing = statuses.filter(|status| status.sync.first_signable_anchor.is_some());
+        let get_lag =
+            |time_ms| self.network_clock.now().saturating_sub(Duration::from_millis(time_ms));
+        let lags = Vec::from_iter(signing.map(|status| get_lag(status.sync.time_ms)));
+        let is_outage = usize::from(parameters.validator_count) - lags.len()
+            > parameters.two_thirds()
+            && self.count_slow_clocks() >= parameters.confirmation_threshold();
+        let time_lag = lags.iter().copied().max().filter(|_| lags.len() >= parameters.quorum());
+        self.observer.record_outage(is_outage, time_lag);
+    }
+
     /// Returns the current guarantors of `core`.
     pub fn get_guarantors(&self, core: CoreIndex) -> Group {
         let slot = self.get_slot();
@@ -268,8 +291,7 @@ impl Cluster {
     ) -> Result<(), StartError> {
         self.kill([index]);
         sleep(RESTART_DELAY).await;
-        let is_behind = |host: &&Host| host.clock.now() < self.network_clock.now();
-        let behind_count = self.hosts.iter().filter(is_behind).count();
+        let behind_count = self.count_slow_clocks();
         if behind_count == 0 || behind_count >= self.parameters().confirmation_threshold() {
             self.observer.set_old_floors(behind_count > 0);
         }

@@ -6,9 +6,10 @@ use std::{
     sync::Arc,
 };
 
-use coreguard_protocol::{ChainView, WorkReportHash};
+use coreguard_protocol::{ChainView, WorkPackageHash, WorkReportHash};
 use coreguard_store::{
-    FileSystem, Identity, Key, MemoryFileSystem, ShardLocation, Store, StoreConfig, locate_shards,
+    FileSystem, Identity, Key, MemoryFileSystem, ShardLocation, Store, StoreConfig,
+    invert_section_byte, locate_shards,
 };
 use rand::{Rng, seq::IteratorRandom};
 
@@ -66,17 +67,23 @@ impl Cluster {
         let locations = locate_shards(Arc::new(disk.clone()), Path::new(DATA_DIRECTORY));
         for location in locations.expect("the disk is readable") {
             if location.entry.package_hash == package.hash().0 {
-                let (offset, mut byte) = (self.rng.random_range(location.range), [0]);
-                let file = disk.open(&location.path, false).expect("the section exists");
                 // An unreadable block is damaged already.
-                if file.read_at(&mut byte, offset).is_ok() {
-                    file.write_at(&[!byte[0]], offset)
-                        .and_then(|()| file.sync())
-                        .expect("it works");
-                }
+                let _ = invert_section_byte(
+                    &disk,
+                    &location.path,
+                    self.rng.random_range(location.range),
+                );
             }
         }
-        self.observer.suspend_assurance(index, package.hash());
+        self.record_damage(index, package.hash());
+    }
+
+    fn record_damage(&self, index: HostIndex, package: WorkPackageHash) {
+        self.observer.suspend_assurance(index, package);
+        let mut history = self.observer.ledger.lock();
+        history.record_shard_loss(self.get_host(index).validator, |entry| {
+            entry.package_hash == package.0
+        });
     }
 
     /// Makes the block with the end of the newest shard unreadable, or any block of any file of host
@@ -109,7 +116,7 @@ impl Cluster {
                 && range.start < offset + 2 * BLOCK_LEN
                 && offset < range.end + BLOCK_LEN
             {
-                self.observer.suspend_assurance(index, entry.package_hash.into());
+                self.record_damage(index, entry.package_hash.into());
             }
         }
         path
@@ -121,7 +128,7 @@ impl Cluster {
     }
 
     /// Returns those of `report_hashes` whose guarantee the disk of host `index` has.
-    pub(crate) fn select_stored(
+    pub fn select_stored(
         &self,
         index: HostIndex,
         report_hashes: impl Iterator<Item = WorkReportHash>,

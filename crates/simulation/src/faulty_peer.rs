@@ -6,13 +6,12 @@ use bytes::Bytes;
 use coreguard_client::Client;
 use coreguard_network::{Endpoint, Incoming, Stream, TrafficClass};
 use coreguard_protocol::{
-    Assurance, ChainView, Reason, Refusal, Schedule, SigningKey, Slot, ValIndex, VerifiedGuarantee,
+    Assurance, ChainView, Reason, Refusal, Schedule, SigningKey, ValIndex, VerifiedGuarantee,
     codec,
     messages::{
         GuaranteeKey, GuaranteeLookup, ListPosition, ListRequest, ListResponse,
-        MAX_GUARANTEES_PER_KEY, MAX_HOLDINGS, NetworkTime, NodeStatus, Seal, SealBounds,
-        SealRequest, ShardParts, ShardRequest, SlotListsRequest, SurveyRequest,
-        compute_slot_digests, kind,
+        MAX_GUARANTEES_PER_KEY, MAX_HOLDINGS, NetworkTime, NodeStatus, ShardParts, ShardRequest,
+        SurveyRequest, kind,
     },
 };
 use coreguard_runtime::Clock;
@@ -268,19 +267,6 @@ impl Responder {
                     .take(MAX_HOLDINGS)
                     .collect();
                 vec![codec::encode(&holdings)]
-            }
-            kind::GET_SEAL => {
-                let request: SealRequest = codec::decode(request).ok()?;
-                let current_slot = self.schedule.parameters().get_slot(self.clock.now());
-                let bounds =
-                    SealBounds { current_slot, sealed_end: Slot::MAX, closed_end: Slot::MAX };
-                let digests = compute_slot_digests(&request.scope.build_lists(guarantees));
-                vec![codec::encode(&Seal::new(&request, bounds, digests))]
-            }
-            kind::GET_SLOT_LISTS => {
-                let request: SlotListsRequest = codec::decode(request).ok()?;
-                let lists = request.get_scope().build_lists(guarantees);
-                vec![codec::encode_sequence(request.select_lists(lists))]
             }
             kind::CHECK_SHARDS => {
                 let positions: Vec<ListPosition> = codec::decode_sequence(request).ok()?;

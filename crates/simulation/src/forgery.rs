@@ -130,6 +130,10 @@ impl Cluster {
             ErasureRoot | SegmentsRoot => {}
             PackageHash => spec.exports_root = exports.root().into(),
         }
+        if key == ErasureRootWithWrongLength || spec.exports_root.0 != exports.root() {
+            self.observer.ledger.lock().unrepairable_reports.insert(report.hash().0);
+        }
+        self.observer.ledger.lock().forged_reports.insert(report.hash().0);
         Forgery { guarantee: self.sign_report(report, pair, slot), shards: Some(Arc::new(shards)) }
     }
 }

@@ -8,8 +8,9 @@
 //! 6. The ledger's time never exceeds that of every correct validator.
 //! 7. Receipts continue while the ledger is halted.
 //! 8. After the faults, blocks resume, slots close, receipts are certified and retention ends.
+//! 9. Both followers return each certified package once, also when they resume from a cursor.
 //!
-//! The random scenario checks 3 and 8 at its end, and 7 has a test of its own.
+//! The random scenario checks 3, 8 and 9 at its end, and 7 has a test of its own.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -17,10 +18,10 @@ use std::{
     time::Duration,
 };
 
-use coreguard_ledger::{Entry, EventKind, FinalBlock, Header, Height, Permission, State, Status};
+use coreguard_ledger::{Entry, EventKind, FinalBlock, Header, Height, State, Status};
 use coreguard_node::LedgerProbe;
 use coreguard_protocol::{
-    ChainView, Hash, MAX_CLOCK_SKEW, Network, Parameters, Slot, ValIndex, hex::to_hex,
+    ChainView, Hash, MAX_CLOCK_SKEW, Network, Parameters, ValIndex, hex::to_hex,
 };
 use tokio::time::Instant;
 
@@ -35,8 +36,10 @@ type Breach = (u8, String);
 /// What the processes have done with one entry.
 pub(crate) struct EntryHistory {
     holders: BTreeSet<ValIndex>,
-    /// The indices that have signed an assurance with the ledger's permission.
+    /// The indices that have assured or confirmed it.
     pub assurers: BTreeSet<ValIndex>,
+    /// Whether a fault may have destroyed the shard of one of those.
+    pub has_lost_assurer: bool,
     /// When its anchor slot began, and how often the clocks had stepped by then.
     anchor_time: (Instant, u32),
     is_past_retention: bool,
@@ -49,7 +52,14 @@ pub(crate) struct LedgerHistory {
     /// The state after the highest block, which this checker computes itself.
     pub state: Option<State>,
     pub entries: BTreeMap<Entry, EntryHistory>,
-    pub certified: BTreeSet<Entry>,
+    /// Each with its height and its index in that block.
+    pub certified: BTreeMap<Entry, (Height, u32)>,
+    /// The forged reports that contradict their shards, so that repair cannot replace a lost one.
+    pub unrepairable_reports: BTreeSet<Hash>,
+    /// The forged reports, none of which matches its package.
+    pub forged_reports: BTreeSet<Hash>,
+    /// Those that existed when a host falsely claimed that a package hash repeats. They move here.
+    pub omissible_reports: BTreeSet<Hash>,
     /// The indices that may lie or lose data. Without them, only invariant 1 is checked.
     pub faulty_indices: Option<BTreeSet<ValIndex>>,
     /// The indices that have lost a disk since a new height last became final.
@@ -60,20 +70,26 @@ pub(crate) struct LedgerHistory {
     pub clock_step_count: u32,
     /// The latest time of any correct validator's clock, and when it was read.
     latest_time: Option<(Duration, Instant)>,
-    /// Validators delete by their own clocks, which run during a halt. They then deny what they assured.
-    oldest_stored_anchor: Slot,
     /// The blocks that became final after round zero.
     pub late_block_count: u64,
 }
 
 impl LedgerHistory {
     pub fn record_disk_loss(&mut self, validator: ValIndex, parameters: &Parameters) {
+        self.record_shard_loss(validator, |_| true);
         self.lost_indices.insert(validator);
         self.has_exceeded_bound |= self.lost_indices.len() >= parameters.confirmation_threshold();
     }
 
+    /// Notes that `validator` may have lost its shard of each entry that `is_lost` selects.
+    pub fn record_shard_loss(&mut self, validator: ValIndex, is_lost: impl Fn(&Entry) -> bool) {
+        for (entry, history) in &mut self.entries {
+            history.has_lost_assurer |= history.assurers.contains(&validator) && is_lost(entry);
+        }
+    }
+
     pub fn is_certified(&self, report_hash: &Hash) -> bool {
-        self.certified.iter().any(|entry| entry.report_hash == *report_hash)
+        self.certified.keys().any(|entry| entry.report_hash == *report_hash)
     }
 
     /// A floor keeps any time that a clock has shown.
@@ -102,6 +118,8 @@ impl LedgerHistory {
             return require(first == header, 1, || format!("height {height} has two blocks"));
         }
         self.lost_indices.clear();
+        let Header { voter_epoch, closed_end, retained_start, .. } = header;
+        tracing::debug!(height, voter_epoch, closed_end, retained_start, "a block is final");
         self.late_block_count += u64::from(block.certificate.ballot.round > 0);
         if let Some(origin) = &block.block.body.origin {
             self.state = State::from_origin(Arc::new(network.clone()), origin).ok();
@@ -115,14 +133,20 @@ impl LedgerHistory {
         let transition = state
             .apply_block(&block.block)
             .map_err(|error| (1, format!("block {height}: {error}")))?;
-        require(block.certificate.is_valid(state.voters()), 1, || {
-            format!("block {height} has no quorum")
-        })?;
+        let is_signed = block.certificate.is_valid(state.voters())
+            || block.is_signed_by_authority(state.get_authority());
+        require(is_signed, 1, || format!("block {height} has no quorum"))?;
         state.commit(&transition);
+        for event in &transition.events {
+            let package = to_hex(&event.entry.package_hash);
+            tracing::debug!(?event.kind, %package, "{}", describe(&event.entry, "has an event"));
+        }
         for event in transition.events.iter().filter(|event| event.kind == EventKind::Certified) {
-            require(self.certified.insert(event.entry), 4, || {
-                describe(&event.entry, "is certified twice")
-            })?;
+            require(
+                self.certified.insert(event.entry, (height, event.index)).is_none(),
+                4,
+                || describe(&event.entry, "is certified twice"),
+            )?;
             self.check_holders(network.parameters(), &event.entry)?;
         }
         if self.faulty_indices.is_some() {
@@ -150,8 +174,8 @@ impl LedgerHistory {
             return Ok(());
         };
         let is_expired = matches!(state.get_status(entry), Status::Dropped | Status::Closed)
-            && entry.anchor_slot >= state.header().retained_start.max(self.oldest_stored_anchor)
-            && !self.certified.contains(entry);
+            && entry.anchor_slot >= state.header().get_complete_start()
+            && !self.certified.contains_key(entry);
         let assurers = &self.entries[entry].assurers;
         require(
             !is_expired || assurers.union(faulty).count() < state.parameters().quorum(),
@@ -198,10 +222,7 @@ fn describe(entry: &Entry, problem: &str) -> String {
 
 impl Probe {
     fn update_history(&self, update: impl FnOnce(&mut LedgerHistory) -> Result<(), Breach>) {
-        let (mut history, parameters) =
-            (self.observer.ledger.lock(), self.observer.schedule.parameters());
-        history.oldest_stored_anchor =
-            parameters.get_oldest_retained_anchor(parameters.get_slot(self.network_clock.now()));
+        let mut history = self.observer.ledger.lock();
         if let Err((invariant, cause)) = update(&mut history) {
             // One broken invariant would be reported again for each later block.
             history.faulty_indices = None;
@@ -219,6 +240,7 @@ impl Probe {
         history.entries.entry(entry).or_insert(EntryHistory {
             holders: BTreeSet::new(),
             assurers: BTreeSet::new(),
+            has_lost_assurer: false,
             anchor_time: (now.checked_sub(age).unwrap_or(now), history.clock_step_count),
             is_past_retention: false,
         })
@@ -237,15 +259,16 @@ impl LedgerProbe for Probe {
     }
 
     fn observe_shard(&self, entry: Entry) {
+        tracing::debug!(self.host, self.validator, "{}", describe(&entry, "is stored"));
         self.get_entry_history(&mut self.observer.ledger.lock(), entry)
             .holders
             .insert(self.validator);
     }
 
-    fn observe_assurance(&self, entry: Entry, permission: Permission) {
+    fn observe_assurance(&self, entry: Entry) {
+        tracing::debug!(self.host, self.validator, "{}", describe(&entry, "is assured"));
         self.update_history(|history| {
-            let assurers = &mut self.get_entry_history(history, entry).assurers;
-            assurers.extend((permission == Permission::Granted).then_some(self.validator));
+            self.get_entry_history(history, entry).assurers.insert(self.validator);
             history.check_assurers(&entry)
         });
     }

@@ -60,6 +60,10 @@ struct State {
     /// network's time. A quorum can then agree on floors from disks, which are up to a slot old.
     /// A start with no clock behind resets it.
     has_old_floors: bool,
+    /// How far earlier outages may have set the validators' time back.
+    max_time_lag: Duration,
+    /// The start of the outage in progress, which may set it back by its length.
+    outage_start: Option<Instant>,
     /// When a fault last damaged each shard.
     damage_times: BTreeMap<(HostIndex, WorkPackageHash), Instant>,
     violations: Vec<Violation>,
@@ -118,14 +122,6 @@ impl Observer {
         self.state.lock().assurers.get(&package.hash()).map_or(0, BTreeSet::len)
     }
 
-    /// Returns the number of validator indices that have assured `package` with the ledger's permission.
-    pub fn count_permitted_assurers(&self, package: &TestPackage) -> usize {
-        let (history, report_hash) = (self.ledger.lock(), package.report.hash().0);
-        let mut entries =
-            history.entries.iter().filter(|(entry, _)| entry.report_hash == report_hash);
-        entries.next().map_or(0, |(_, history)| history.assurers.len())
-    }
-
     /// Returns the state after the highest final block.
     pub fn get_ledger_state(&self) -> coreguard_ledger::State {
         self.ledger.lock().state.clone().expect("the first block is final")
@@ -144,6 +140,19 @@ impl Observer {
     /// Returns whether a quorum had replied with assurances of `package` before its slot was settled.
     pub(crate) fn is_timely(&self, package: &TestPackage) -> bool {
         self.state.lock().timely_packages.contains(&package.hash())
+    }
+
+    /// Notes whether more than two thirds of the validators cannot supply the network's time, while the
+    /// wall clocks are behind it. `time_lag` is how far a quorum that signs is behind.
+    pub(crate) fn record_outage(&self, is_outage: bool, time_lag: Option<Duration>) {
+        let mut state = self.state.lock();
+        if is_outage {
+            state.outage_start.get_or_insert_with(Instant::now);
+        } else if let Some(start) = state.outage_start.take() {
+            state.max_time_lag += start.elapsed();
+        } else if let Some(time_lag) = time_lag {
+            state.max_time_lag = state.max_time_lag.min(time_lag);
+        }
     }
 
     pub(crate) fn set_old_floors(&self, has_old_floors: bool) {
@@ -214,7 +223,7 @@ impl Probe {
                 self.record_signature(guarantee.report.hash());
                 self.record_guarantee(&guarantee);
             }
-            (kind::SUBMIT_AND_WATCH | kind::WATCH_PACKAGE, false, _) => {
+            (kind::SUBMIT_AND_WATCH | kind::SUBMIT_DIRECT | kind::WATCH_PACKAGE, false, _) => {
                 if let Status::Guaranteed(guarantee) = codec::decode(message).ok()? {
                     self.record_guarantee(&guarantee);
                 }
@@ -304,9 +313,11 @@ impl Probe {
             window.contains(&slot) && index.is_some()
         };
         // A validator whose wall clock is behind follows its floor, which is within the skew.
-        let floor_age = match self.observer.state.lock().has_old_floors {
-            true => schedule.parameters().slot_duration(),
-            false => Duration::ZERO,
+        let floor_age = {
+            let state = self.observer.state.lock();
+            schedule.parameters().slot_duration() * u32::from(state.has_old_floors)
+                + state.max_time_lag
+                + state.outage_start.map_or(Duration::ZERO, |start| start.elapsed())
         };
         let (wall_time, network_time) = (self.clock.now(), self.network_clock.now());
         let [first_slot, slot] = match wall_time < network_time {
@@ -341,15 +352,28 @@ impl Interceptor for Probe {
         if let Some(rewrite) = self.observer.ledger_liars.lock().get_mut(&self.host) {
             message = rewrite(context, message)?;
         }
-        match &mut self.behavior.lock().rewrite {
-            Some(rewrite) => rewrite(context, message),
-            None => Some(message),
+        let sent = match &mut self.behavior.lock().rewrite {
+            Some(rewrite) => rewrite(context, message.clone())?,
+            None => return Some(message),
+        };
+        if context.kind == kind::CHECK_REPEATED_HASHES && has_false_claim(&message, &sent) {
+            let LedgerHistory { forged_reports, omissible_reports, .. } =
+                &mut *self.observer.ledger.lock();
+            omissible_reports.append(forged_reports);
         }
+        Some(sent)
     }
 
     fn should_intercept_parts(&self, _: &MessageContext) -> bool {
         false
     }
+}
+
+/// Returns whether the flags of `sent` have a `true` for a `false` of `original`.
+fn has_false_claim(original: &[u8], sent: &[u8]) -> bool {
+    let [original, sent] =
+        [original, sent].map(|flags| codec::decode::<Vec<bool>>(flags).unwrap_or_default());
+    original.len() == sent.len() && original.iter().zip(sent).any(|(was, is)| is && !was)
 }
 
 /// Ring proofs are blinded with the system's randomness, so no seed determines their bytes.

@@ -17,8 +17,10 @@ use rand_chacha::ChaCha8Rng;
 use rustix::fs::{Advice, fadvise};
 use rustix::time::{ClockId, clock_gettime};
 
-const RECORDS_PER_SLOT: u64 = 340;
+const CORE_COUNT: u64 = 340;
 const RETENTION_SLOTS: u32 = 403_200;
+/// Most imports are younger than this.
+const RECENT_SLOTS: u64 = 4;
 const SCRUB_BYTES_PER_SLOT: usize = 48_000_000;
 
 #[derive(Parser)]
@@ -31,13 +33,19 @@ struct Arguments {
     /// The approximate size of a record.
     #[arg(long, default_value_t = 1000)]
     record_bytes: usize,
+    /// The number of records with one anchor slot.
+    #[arg(long, default_value_t = CORE_COUNT)]
+    records_per_slot: u64,
+    /// The size at which a section is closed. Lower it with `--record-bytes` to keep the section count.
+    #[arg(long, default_value_t = Tuning::default().section_bytes)]
+    section_bytes: u32,
     #[command(subcommand)]
     command: Command,
 }
 
 #[derive(clap::Subcommand)]
 enum Command {
-    /// Appends to new stores as fast as possible, with maintenance once per 340 records.
+    /// Fills the stores up to `--records` as fast as possible, with maintenance once per slot.
     Append {
         #[arg(long, default_value_t = 1)]
         stores: usize,
@@ -64,35 +72,38 @@ enum Command {
 /// Generates records whose content follows from their number.
 struct Workload {
     record_bytes: usize,
+    records_per_slot: u64,
     noise: Bytes,
 }
 
 impl Workload {
-    fn new(record_bytes: usize) -> Self {
+    fn new(&Arguments { record_bytes, records_per_slot, .. }: &Arguments) -> Self {
         let mut noise = vec![0; record_bytes + (1 << 20)];
         ChaCha8Rng::seed_from_u64(0).fill_bytes(&mut noise);
-        Self { record_bytes, noise: noise.into() }
+        Self { record_bytes, records_per_slot, noise: noise.into() }
     }
 
     fn create_record(&self, number: u64) -> Record {
         let rng = &mut ChaCha8Rng::seed_from_u64(number);
         let mut create_bytes = |len| self.noise.slice(rng.random_range(0..1 << 20)..).slice(..len);
         let half_len = self.record_bytes.saturating_sub(900).div_ceil(24).max(1) * 12;
+        let metadata_len = self.record_bytes.clamp(200, 920) - 200;
         let shard = ShardData {
             index: 0,
             bundle_shard: create_bytes(half_len),
             segment_shards: create_bytes(half_len),
             segment_shard_len: 12,
-            proof: create_bytes(320),
+            overlap_len: 0,
+            proof: create_bytes(metadata_len * 4 / 9),
         };
         let entry = Entry {
-            guarantee: create_bytes(400),
+            guarantee: create_bytes(metadata_len * 5 / 9),
             report_hash: rng.random(),
             package_hash: rng.random(),
             erasure_root: rng.random(),
             segments_root: rng.random(),
-            core: (number % RECORDS_PER_SLOT) as u16,
-            anchor_slot: (number / RECORDS_PER_SLOT) as u32,
+            core: (number % CORE_COUNT) as u16,
+            anchor_slot: (number / self.records_per_slot) as u32,
         };
         Record { entry, shard: Some(shard) }
     }
@@ -104,8 +115,13 @@ fn build_config(directory: &Path, index: usize) -> StoreConfig {
     StoreConfig { directory, identity, retention_slots: RETENTION_SLOTS }
 }
 
-fn open_store(directory: &Path, index: usize) -> Result<Store> {
-    Ok(Store::open(Arc::new(OsFileSystem), build_config(directory, index))?)
+fn open_store(arguments: &Arguments, index: usize) -> Result<Store> {
+    let tuning = Tuning { section_bytes: arguments.section_bytes, ..Tuning::default() };
+    Ok(Store::open_tuned(
+        Arc::new(OsFileSystem),
+        build_config(&arguments.directory, index),
+        tuning,
+    )?)
 }
 
 /// Returns the number after `name` in the file `/proc/self/{file}`.
@@ -136,13 +152,15 @@ fn fill_stores(
     max_batch: u64,
 ) -> Result<(Vec<Duration>, Vec<Duration>)> {
     let (mut appends, mut maintenance) = (Vec::new(), Vec::new());
-    let (mut rng, mut start) = (ChaCha8Rng::seed_from_u64(1), 0);
+    let (mut rng, mut start) = (ChaCha8Rng::seed_from_u64(1), stores[0].get_stats().record_count);
     while start < record_count {
         let end = record_count.min(start + rng.random_range(1..=max_batch));
         let batch = (start..end).map(|number| workload.create_record(number)).collect_vec();
         for store in stores {
             measure(&mut appends, || store.append(&batch))?;
-            if end == record_count || start / RECORDS_PER_SLOT != end / RECORDS_PER_SLOT {
+            if end == record_count
+                || start / workload.records_per_slot != end / workload.records_per_slot
+            {
                 measure(&mut maintenance, || store.maintain())?;
             }
         }
@@ -152,9 +170,14 @@ fn fill_stores(
 }
 
 fn run_append(arguments: &Arguments, stores: usize, threads: usize, max_batch: u64) -> Result<()> {
-    let workload = Workload::new(arguments.record_bytes);
-    let stores: Vec<_> = (0..stores).map(|i| open_store(&arguments.directory, i)).try_collect()?;
-    ensure!(stores[0].get_stats().record_count == 0, "the directory must be empty");
+    let workload = Workload::new(arguments);
+    let stores: Vec<_> = (0..stores).map(|i| open_store(arguments, i)).try_collect()?;
+    let initial_count = stores[0].get_stats().record_count;
+    ensure!(
+        initial_count < arguments.records,
+        "the first store has {initial_count} records already"
+    );
+    let start_read_count = read_process_counter("io", "syscr:")?;
     let get_cpu_time = || Duration::try_from(clock_gettime(ClockId::ProcessCPUTime));
     let (start, start_cpu_time) = (Instant::now(), get_cpu_time()?);
     let results: Vec<_> = thread::scope(|scope| {
@@ -164,12 +187,12 @@ fn run_append(arguments: &Arguments, stores: usize, threads: usize, max_batch: u
         handles.into_iter().map(|handle| handle.join().expect("no thread panics")).try_collect()
     })?;
     let (seconds, cpu_time) = (start.elapsed().as_secs_f64(), get_cpu_time()? - start_cpu_time);
-    let record_count = (arguments.records * stores.len() as u64) as f64;
+    let record_count = ((arguments.records - initial_count) * stores.len() as u64) as f64;
     println!(
-        "{seconds:.1} s, {:.0} records/s, per record {:.1?} of CPU and {:.0} bytes written",
+        "{seconds:.1} s, {:.0} records/s, per record {:.1?} of CPU and {:.2} reads",
         record_count / seconds,
         cpu_time.div_f64(record_count),
-        read_process_counter("io", "write_bytes:")? / record_count,
+        (read_process_counter("io", "syscr:")? - start_read_count) / record_count,
     );
     let peak_kib = read_process_counter("status", "VmHWM:")?;
     println!("peak memory {:.2} MiB per store", peak_kib / 1024.0 / stores.len() as f64);
@@ -190,16 +213,16 @@ fn evict_files(directory: &Path) -> Result<()> {
 }
 
 fn run_read(arguments: &Arguments, samples: usize, is_cold: bool) -> Result<()> {
-    let workload = Workload::new(arguments.record_bytes);
+    let workload = Workload::new(arguments);
     let prepare_cache = || if is_cold { evict_files(&arguments.directory) } else { Ok(()) };
     prepare_cache()?;
     let (start_kib, start) = (read_process_counter("status", "RssAnon:")?, Instant::now());
-    let store = open_store(&arguments.directory, 0)?;
+    let store = open_store(arguments, 0)?;
     let elapsed = start.elapsed();
     let heap_kib = read_process_counter("status", "RssAnon:")? - start_kib;
     println!("start-up {elapsed:.1?}, {:.2} MiB; {:?}", heap_kib / 1024.0, store.get_stats());
 
-    let (mut reads, mut listings) = (Vec::new(), Vec::new());
+    let [mut reads, mut listings, mut recent_reads, mut misses] = Default::default();
     let mut rng = ChaCha8Rng::seed_from_u64(2);
     for _ in 0..samples {
         let Record { entry, shard } =
@@ -215,8 +238,20 @@ fn run_read(arguments: &Arguments, samples: usize, is_cold: bool) -> Result<()> 
         let slots = entry.anchor_slot..entry.anchor_slot + 1;
         let listed = measure(&mut listings, || store.list(slots, None, None, usize::MAX))?;
         ensure!(listed.iter().any(|row| row.report_hash == entry.report_hash), "not listed");
+
+        prepare_cache()?;
+        let age =
+            rng.random_range(0..arguments.records.min(RECENT_SLOTS * workload.records_per_slot));
+        let entry = workload.create_record(arguments.records - 1 - age).entry;
+        let find_shard = || store.find_shard(Key::ErasureRoot(entry.erasure_root), 0);
+        let found = measure(&mut recent_reads, find_shard)?;
+        ensure!(found.is_some_and(|found| found.entry == entry), "a recent record is lost");
+        let found = measure(&mut misses, || store.find(Key::Package(rng.random())))?;
+        ensure!(found.is_empty(), "an absent key was found");
     }
     print_latencies("find and read one segment shard", reads);
+    print_latencies("find a recent shard", recent_reads);
+    print_latencies("find an absent key", misses);
     print_latencies("list one slot", listings);
     Ok(())
 }
@@ -257,7 +292,7 @@ fn run_rebuild(arguments: &Arguments) -> Result<()> {
 }
 
 fn run_scrub(arguments: &Arguments) -> Result<()> {
-    let store = open_store(&arguments.directory, 0)?;
+    let store = open_store(arguments, 0)?;
     measure_scan(arguments, || {
         let mut record_count = 0;
         loop {

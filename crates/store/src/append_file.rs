@@ -1,11 +1,12 @@
-//! Durable appends at the cost of one write and one `fdatasync`.
+//! Durable appends at the cost of one `fdatasync`, and one or two writes.
 
 use bytes::Bytes;
 
 use crate::Error;
 use crate::aligned::{DIRECT_ALIGNMENT, get_misalignment, reset_aligned};
 use crate::directory::NamedFile;
-use crate::tail_copy::TailCopy;
+use crate::frame::Salt;
+use crate::tail_copy::{COPY_OVERHEAD_LEN, TailCopy};
 
 /// The length of the zeros written after a small append that extends the file. Later appends
 /// overwrite initialized blocks, so their sync changes neither the length nor the extents.
@@ -18,6 +19,15 @@ const MIN_PREFILLED_APPEND_COUNT: usize = 6;
 
 /// A larger append is not followed by zeros: that would halve the disk's usable bandwidth.
 const MAX_PREFILLED_APPEND_LEN: usize = PREFILL_LEN;
+
+/// A direct append keeps this many more buffered ones from prefilling, up to the maximum. The next
+/// direct append would overwrite their zeros.
+const UNPREFILLED_APPENDS_PER_DIRECT_APPEND: u32 = 6;
+const MAX_UNPREFILLED_APPEND_COUNT: u32 = 32;
+
+/// An append to a section is padded if that adds at most this fraction of it, which saves the write of
+/// a tail copy. See `journal/entry-size.md`.
+const MAX_PADDING_DIVISOR: usize = 32;
 
 /// The end of a file that stays in the page cache. New data reuses the pages of older data, which
 /// is far cheaper than fresh memory on a virtual machine (`journal/fresh-memory.md`).
@@ -33,15 +43,17 @@ pub struct AppendFile {
     file: NamedFile,
     /// The end of the acknowledged data and its padding.
     len: u64,
-    /// Every append starts at a multiple of this.
-    alignment: u64,
+    /// Returns the most padding that a buffered append of the given length may get.
+    get_max_padding_len: fn(usize) -> usize,
+    /// The number of further appends that write no zeros after their last block.
+    unprefilled_append_count: u32,
     /// The end of the zeros after `len`.
     prefilled_len: u64,
-    /// The end of a failed append that may have left bytes after `len`.
-    failed_end: Option<u64>,
+    /// Whether a failed append may have left bytes after `len`, or a tail copy.
+    has_failed: bool,
     /// Kept between direct appends, so that its pages stay mapped.
     direct_buffer: Vec<u8>,
-    /// Present if appends are packed.
+    /// Present unless every append is padded.
     tail_copy: Option<TailCopy>,
 }
 
@@ -49,16 +61,16 @@ impl AppendFile {
     /// Continues `file` after its `len` bytes. No write will touch a block with acknowledged data, which a
     /// power loss during that write could destroy. Readers skip the padding as they skip damage.
     pub fn new_aligned(file: NamedFile, len: u64) -> Self {
-        let (alignment, direct_buffer) = (DIRECT_ALIGNMENT as u64, Vec::new());
-        let (len, tail_copy) = (len.next_multiple_of(alignment), None);
+        let len = len.next_multiple_of(DIRECT_ALIGNMENT as u64);
         Self {
             file,
             len,
-            alignment,
+            get_max_padding_len: |_| DIRECT_ALIGNMENT,
+            unprefilled_append_count: 0,
             prefilled_len: len,
-            failed_end: None,
-            direct_buffer,
-            tail_copy,
+            has_failed: false,
+            direct_buffer: Vec::new(),
+            tail_copy: None,
         }
     }
 
@@ -66,11 +78,18 @@ impl AppendFile {
     pub fn new_packed(file: NamedFile, len: u64, prefilled_len: u64, tail_copy: TailCopy) -> Self {
         Self {
             len,
-            alignment: 1,
+            get_max_padding_len: |_| 0,
             prefilled_len,
             tail_copy: Some(tail_copy),
             ..Self::new_aligned(file, 0)
         }
+    }
+
+    /// Starts the empty `file`, whose appends are padded only where that is cheap. The first one must
+    /// include the zeros of both tail copies.
+    pub fn new_section(file: NamedFile, salt: Salt) -> Self {
+        let get_max_padding_len = |len| COPY_OVERHEAD_LEN.max(len / MAX_PADDING_DIVISOR);
+        Self { get_max_padding_len, ..Self::new_packed(file, 0, 0, TailCopy::for_section(salt)) }
     }
 
     pub fn get_len(&self) -> u64 {
@@ -88,56 +107,68 @@ impl AppendFile {
         let mut data = Vec::with_capacity(max_len);
         encode(&mut data, self.len);
         let end = self.len + data.len() as u64;
-        let next_copy = self.tail_copy.as_ref().map(|copy| copy.write_next(&self.file, &data, end));
-        let next_copy = next_copy.transpose()?;
+        let padded_end = end.next_multiple_of(DIRECT_ALIGNMENT as u64);
+        let is_padded = (padded_end - end) as usize <= (self.get_max_padding_len)(data.len());
+        let tail_copy = self.tail_copy.as_ref().filter(|_| !is_padded);
+        let next_copy = tail_copy.map(|copy| copy.create_next(&data, end));
         let evicted_range = get_cache_start(self.len)..get_cache_start(end);
         if !evicted_range.is_empty() {
             self.file.evict_range(evicted_range);
         }
-        if end > self.prefilled_len && data.len() <= MAX_PREFILLED_APPEND_LEN {
+        let mut written_end = end;
+        if self.unprefilled_append_count > 0 {
+            self.unprefilled_append_count -= 1;
+        } else if end > self.prefilled_len && data.len() <= MAX_PREFILLED_APPEND_LEN {
             let prefill_len = PREFILL_LEN.max(MIN_PREFILLED_APPEND_COUNT * data.len());
             // Growing with the file keeps short logs and sections small.
-            data.resize(data.len() + prefill_len.min(end as usize + (16 << 10)), 0);
+            written_end += prefill_len.min(end as usize + (16 << 10)) as u64;
         }
-        data.resize(data.len().next_multiple_of(self.alignment as usize), 0);
-        let write = self.file.write(&data, self.len);
-        self.sync_append(write, end, self.len + data.len() as u64)?;
-        self.tail_copy = next_copy;
+        if is_padded {
+            written_end = written_end.next_multiple_of(DIRECT_ALIGNMENT as u64);
+        }
+        data.resize((written_end - self.len) as usize, 0);
+        let write_copy = || next_copy.iter().try_for_each(|copy| copy.write(&self.file, end));
+        let write = self.file.write(&data, self.len).and_then(|()| write_copy());
+        self.sync_append(write, if is_padded { padded_end } else { end }, written_end)?;
+        self.tail_copy = next_copy.or(self.tail_copy.take());
         Ok(())
     }
 
-    /// As [`Self::append`], but bypasses the page cache. It requires [`Self::new_aligned`].
+    /// As [`Self::append`], but bypasses the page cache, and has whole blocks of its own.
     pub fn append_direct(
         &mut self,
         max_len: usize,
         encode: impl FnOnce(&mut Vec<u8>, u64),
     ) -> Result<(), Error> {
         self.trim_after_failure()?;
-        let (offset, buffer) = (self.len, &mut self.direct_buffer);
+        self.unprefilled_append_count = MAX_UNPREFILLED_APPEND_COUNT
+            .min(self.unprefilled_append_count + UNPREFILLED_APPENDS_PER_DIRECT_APPEND);
+        let (offset, buffer) =
+            (self.len.next_multiple_of(DIRECT_ALIGNMENT as u64), &mut self.direct_buffer);
         reset_aligned(buffer, max_len + DIRECT_ALIGNMENT);
         let start = buffer.len();
         encode(buffer, offset);
-        let data_len = buffer.len() - start;
-        let padded_len = data_len.next_multiple_of(DIRECT_ALIGNMENT);
+        let padded_len = (buffer.len() - start).next_multiple_of(DIRECT_ALIGNMENT);
         buffer.resize(start + padded_len, 0);
 
         let write = self.file.write_direct(&buffer[start..], offset);
         if buffer.capacity() > MAX_KEPT_BUFFER_LEN {
             *buffer = Vec::new();
         }
-        self.sync_append(write, offset + data_len as u64, offset + padded_len as u64)
+        let end = offset + padded_len as u64;
+        self.sync_append(write, end, end)
     }
 
-    /// If the last block is unreadable, a partial write or truncation of it would fail too, so `len`
-    /// moves to the next one. Readers skip the gap as they skip damage.
-    ///
-    /// The block may also have the start of a failed append's frame, and may become readable again.
-    /// A reader then jumps to the end of that frame, so no later data may precede `failed_end`.
-    fn skip_unreadable_tail(&mut self) {
+    /// If the last block is unreadable, a partial write or truncation of it would fail too, so this
+    /// writes all of it again from memory.
+    fn restore_unreadable_tail(&self) -> Result<(), Error> {
         let tail_len = get_misalignment(self.len);
-        if tail_len > 0 && self.file.read_direct(self.len - tail_len as u64, tail_len).is_err() {
-            let end = self.len.max(self.failed_end.unwrap_or(0));
-            self.len = end.next_multiple_of(DIRECT_ALIGNMENT as u64);
+        let start = self.len - tail_len as u64;
+        match &self.tail_copy {
+            Some(copy) if tail_len > 0 && self.file.read_direct(start, tail_len).is_err() => {
+                copy.write_original(&self.file, start)
+            }
+            _ => Ok(()),
         }
     }
 
@@ -146,40 +177,57 @@ impl AppendFile {
         let start = self.len;
         // A file system that compresses stores zeros as a hole, which needs no space.
         self.append_direct(len, |data, _| data.resize(data.len() + len, 0xff))?;
-        (self.len, self.failed_end) = (start, Some(start));
+        (self.len, self.has_failed) = (start, true);
+        self.unprefilled_append_count = 0;
         self.trim()
     }
 
-    /// Acknowledges the data up to `end`, if `write`, which ends at `padded_end`, becomes durable.
+    /// Acknowledges the data up to `end`, if `write`, which ends at `written_end`, becomes durable.
     fn sync_append(
         &mut self,
         write: Result<(), Error>,
         end: u64,
-        padded_end: u64,
+        written_end: u64,
     ) -> Result<(), Error> {
         if let Err(error) = write.and_then(|()| self.file.sync()) {
             // The page cache may hold bytes that the disk lacks. If this fails too, the next
             // append repeats it, and recovery after a restart rewrites those bytes.
-            self.failed_end = Some(end);
+            self.has_failed = true;
             let _ = self.trim();
             return Err(error);
         }
-        self.prefilled_len = self.prefilled_len.max(padded_end);
-        self.len = end.next_multiple_of(self.alignment);
+        self.prefilled_len = self.prefilled_len.max(written_end);
+        self.len = end;
         Ok(())
     }
 
     fn trim_after_failure(&mut self) -> Result<(), Error> {
-        if self.failed_end.is_some() { self.trim() } else { Ok(()) }
+        if self.has_failed { self.trim() } else { Ok(()) }
+    }
+
+    /// Durably removes the bytes of a failed append. Unlike [`Self::trim`], it needs no write to a readable file.
+    pub fn truncate_failed_append(&mut self) -> Result<(), Error> {
+        if self.has_failed { self.truncate() } else { Ok(()) }
+    }
+
+    fn truncate(&mut self) -> Result<(), Error> {
+        self.restore_unreadable_tail()?;
+        self.prefilled_len = self.len;
+        self.file.set_len(self.len)?;
+        self.file.sync()
     }
 
     /// Durably removes everything after the acknowledged data.
     pub fn trim(&mut self) -> Result<(), Error> {
-        self.skip_unreadable_tail();
-        self.prefilled_len = self.len;
-        self.file.set_len(self.len)?;
-        self.file.sync()?;
-        self.failed_end = None;
+        self.truncate()?;
+        if let Some(copy) = &self.tail_copy
+            && self.has_failed
+            && self.len > 0
+        {
+            copy.erase_next(&self.file)?;
+            self.file.sync()?;
+        }
+        self.has_failed = false;
         Ok(())
     }
 }

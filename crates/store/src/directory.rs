@@ -167,17 +167,34 @@ impl Directory {
         name: &str,
         write: impl FnOnce(&NamedFile) -> Result<T, Error>,
     ) -> Result<(NamedFile, T), Error> {
+        let temporary = self.create_replacement(name)?;
+        let value = write(&temporary).inspect_err(|_| self.discard_replacement(name))?;
+        Ok((self.commit_replacement(name, &temporary)?, value))
+    }
+
+    /// Creates the empty file that [`Self::commit_replacement`] will give the name `name`.
+    pub fn create_replacement(&self, name: &str) -> Result<NamedFile, Error> {
         // `join_name` rejects '~', so this cannot be a caller's file.
-        let temporary_name = format!("{name}~");
-        let temporary = self.create(&temporary_name)?;
-        let result = write(&temporary).and_then(|value| temporary.sync().map(|()| value));
-        // Frees space on a full disk. The caller needs the first error, not this one.
-        let value = result.inspect_err(|_| drop(self.remove(&temporary_name)))?;
+        self.create(&format!("{name}~"))
+    }
+
+    /// Frees the space of the replacement of `name`. The caller needs an earlier error, not this one.
+    pub fn discard_replacement(&self, name: &str) {
+        let _ = self.remove(&format!("{name}~"));
+    }
+
+    /// Atomically and durably replaces `name` with `temporary`, and opens it again.
+    pub fn commit_replacement(
+        &self,
+        name: &str,
+        temporary: &NamedFile,
+    ) -> Result<NamedFile, Error> {
+        temporary.sync().inspect_err(|_| self.discard_replacement(name))?;
         self.file_system
             .rename(&temporary.path, &self.get_path(name))
             .with_path(&temporary.path)?;
         self.sync(name.rsplit_once('/').map_or("", |(parent, _)| parent))?;
-        Ok((self.open(name)?, value))
+        self.open(name)
     }
 
     /// Removes `name` if it exists.

@@ -19,7 +19,9 @@ pub enum Error {
     )]
     Locked { directory: PathBuf },
     /// The directory has a format that this build does not read.
-    #[error("data directory has format version {found}; this build supports version {supported}")]
+    #[error(
+        "data directory has format version {found}; this build supports up to version {supported}"
+    )]
     UnsupportedVersion { found: u32, supported: u32 },
     /// The directory was created for another network.
     #[error("data directory belongs to network 0x{}, not 0x{}", encode(found), encode(expected))]

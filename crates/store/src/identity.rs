@@ -3,6 +3,8 @@
 //! It is the content of the `identity` file and the start of every section, so the loss of one
 //! copy loses nothing. Later format versions must keep this layout.
 
+use std::ops::RangeInclusive;
+
 use bytes::{Buf, BufMut};
 
 use crate::directory::{Directory, IDENTITY_FILE, NamedFile, allow_absent};
@@ -11,7 +13,8 @@ use crate::sections::{get_section_name, list_sections};
 use crate::{Error, Hash};
 
 const MAGIC: &[u8; 16] = b"coreguard-store\n";
-const FORMAT_VERSION: u32 = 1;
+/// A directory keeps the oldest version that can hold its records, so that earlier releases open it.
+const FORMAT_VERSIONS: RangeInclusive<u32> = 1..=2;
 pub const HEADER_LEN: usize = 100;
 
 /// The owner of a data directory.
@@ -24,6 +27,7 @@ pub struct Identity {
 
 #[derive(Clone, Copy)]
 pub struct Header {
+    pub version: u32,
     pub identity: Identity,
     pub salt: Salt,
 }
@@ -31,7 +35,7 @@ pub struct Header {
 impl Header {
     pub fn encode(&self) -> Vec<u8> {
         let mut output = MAGIC.to_vec();
-        output.put_u32(FORMAT_VERSION);
+        output.put_u32(self.version);
         output.put_slice(&self.identity.network_id);
         output.put_slice(&self.identity.validator_key);
         output.put_u64(self.salt.0);
@@ -48,13 +52,16 @@ impl Header {
             return Ok(None);
         };
         let version = fields.get_u32();
-        if version != FORMAT_VERSION {
-            return Err(Error::UnsupportedVersion { found: version, supported: FORMAT_VERSION });
+        if !FORMAT_VERSIONS.contains(&version) {
+            return Err(Error::UnsupportedVersion {
+                found: version,
+                supported: *FORMAT_VERSIONS.end(),
+            });
         }
         let mut identity = Identity { network_id: [0; 32], validator_key: [0; 32] };
         fields.copy_to_slice(&mut identity.network_id);
         fields.copy_to_slice(&mut identity.validator_key);
-        Ok(Some(Self { identity, salt: Salt(fields.get_u64()) }))
+        Ok(Some(Self { version, identity, salt: Salt(fields.get_u64()) }))
     }
 
     /// Returns `None` if the header that `file` starts with is damaged or unreadable.
@@ -82,10 +89,12 @@ impl Header {
         Ok(None)
     }
 
-    /// Returns the salt of the section `file`, which must have this header's owner, or `None` if its
-    /// own header is damaged or unreadable.
-    pub fn read_section_salt(&self, file: &NamedFile) -> Result<Option<Salt>, Error> {
-        let Some(header) = Self::read(file)? else { return Ok(None) };
+    /// Returns the salt of the section that starts with `prefix` and must have this header's owner, or
+    /// `None` if its own header is damaged.
+    pub fn decode_section_salt(&self, prefix: &[u8]) -> Result<Option<Salt>, Error> {
+        let Some(header) = Self::decode(&prefix[..prefix.len().min(HEADER_LEN)])? else {
+            return Ok(None);
+        };
         header.check_owner(self.identity)?;
         Ok(Some(header.salt))
     }
@@ -106,6 +115,7 @@ impl Header {
     /// Checks that `directory` belongs to `expected`, or claims it if it is new.
     pub fn load_or_create(directory: &Directory, expected: Identity) -> Result<Self, Error> {
         let header = Self::load(directory)?.unwrap_or_else(|| Self {
+            version: *FORMAT_VERSIONS.start(),
             identity: expected,
             salt: Salt(directory.file_system.generate_salt()),
         });

@@ -1,16 +1,19 @@
 //! Access to section files without a [`Store`](crate::Store), for fault injection and fuzzing.
 
+use std::io;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use bytes::BufMut;
+use bytes::{Buf, BufMut};
 
-use crate::directory::{Directory, allow_absent};
+use crate::aligned::DIRECT_ALIGNMENT;
+use crate::directory::{Directory, NamedFile, allow_absent};
 use crate::frame::Salt;
 use crate::identity::Header;
 use crate::record::BlockReader;
 use crate::sections::{Location, Sections, get_section_name};
+use crate::tail_copy::{SECTION_COPY_OFFSETS, decode_copy};
 use crate::{Entry, Error, FileSystem, Identity, MemoryFileSystem};
 
 /// Where one stored shard is.
@@ -19,8 +22,8 @@ pub struct ShardLocation {
     pub entry: Entry,
     /// The section file.
     pub path: PathBuf,
-    /// The bytes of the proof, the bundle shard and the segment shards. Changing any of them
-    /// damages the shard and leaves the guarantee intact.
+    /// The bytes of the proof, the bundle shard and the segment shards. [`invert_section_byte`] on
+    /// any of them damages the shard and leaves the guarantee intact.
     pub range: Range<u64>,
 }
 
@@ -49,6 +52,33 @@ pub fn locate_shards(
     Ok(locations)
 }
 
+/// Durably inverts the byte at `offset` of the section `path`, and its tail copies, through which a
+/// start would otherwise read the original. It does not extend the file.
+pub fn invert_section_byte(
+    file_system: &dyn FileSystem,
+    path: &Path,
+    offset: u64,
+) -> io::Result<()> {
+    let file = NamedFile { file: file_system.open(path, false)?, path: path.to_owned() };
+    let mut offsets = vec![offset];
+    for start in SECTION_COPY_OFFSETS.map(|offset| offset as u64) {
+        let data = file.read(start, DIRECT_ALIGNMENT).unwrap_or_default();
+        let salt = Salt(data.clone().try_get_u64().unwrap_or_default());
+        if let Some((block, tail)) = decode_copy(salt, &data, u64::MAX)
+            && (block..block + tail.len() as u64).contains(&offset)
+        {
+            offsets.push(start);
+        }
+    }
+    for offset in offsets {
+        let mut byte = [0];
+        if file.file.read_at(&mut byte, offset)? == 1 {
+            file.file.write_at(&[!byte[0]], offset)?;
+        }
+    }
+    file.file.sync()
+}
+
 /// The entry point for fuzzing: scans a section made from `data`, reads the blocks of every record
 /// in it, and returns the record count. It must not panic.
 ///
@@ -66,7 +96,7 @@ pub fn parse_untrusted_record(data: &[u8]) -> Result<usize, Error> {
     let file = directory.replace_file(&get_section_name(0), &content)?;
     let mut record_count = 0;
     let identity = Identity { network_id: [0; 32], validator_key: [0; 32] };
-    Sections::open(directory, Header { identity, salt })?.scan(
+    Sections::open(directory, Header { version: 1, identity, salt })?.scan(
         Location(0)..Location::MAX,
         |record| {
             let reader = BlockReader::new(&file, salt, &record);

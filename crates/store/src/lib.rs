@@ -22,6 +22,7 @@ mod inspect;
 mod log;
 mod read_window;
 mod record;
+mod restored_file;
 mod section_files;
 mod sections;
 mod signing;
@@ -40,7 +41,7 @@ pub use file_system::{File, FileId, FileLock, FileSystem, OsFileSystem};
 pub use identity::Identity;
 pub use index::{ExpiredRoots, ParentPackages};
 #[cfg(feature = "fault-injection")]
-pub use inspect::{ShardLocation, locate_shards, parse_untrusted_record};
+pub use inspect::{ShardLocation, invert_section_byte, locate_shards, parse_untrusted_record};
 pub use log::Log;
 pub use signing::SigningLog;
 pub use state_files::StateFiles;

@@ -2,7 +2,8 @@
 //!
 //! A record is a *head* frame (keys, lengths and guarantee) followed by *blocks*, each with its own
 //! 4-byte checksum: block 0 is the proof and the bundle shard, and the others are the segment
-//! shards in pieces of [`SEGMENT_BLOCK_LEN`] bytes.
+//! shards in pieces of [`SEGMENT_BLOCK_LEN`] bytes. Block 0 omits the *overlap*: the end of the bundle
+//! shard with which the segment shards start.
 
 use std::ops::Range;
 
@@ -22,6 +23,9 @@ const SEGMENT_BLOCK_LEN: usize = 1024;
 const MAX_PREFETCHED_GAP: usize = 64;
 pub const CHECKSUM_LEN: usize = 4;
 const FIXED_FIELDS_LEN: usize = 4 * 32 + 4 + 2 + 2 + 1 + 4 * 4;
+const STARTS_BATCH_FLAG: u8 = 1;
+/// The overlap's length follows the fixed fields. Only format version 2 has this flag.
+const OVERLAP_FLAG: u8 = 2;
 const MAX_RECORD_LEN: usize = frame::MAX_BODY_LEN;
 /// Enough for most heads, so that one read returns them.
 const HEAD_READ_LEN: usize = 1536;
@@ -36,11 +40,17 @@ pub struct Layout {
     pub bundle_len: usize,
     pub segments_len: usize,
     pub segment_shard_len: usize,
+    pub overlap_len: usize,
 }
 
 impl Layout {
+    fn get_head_len(&self, entry: &Entry) -> usize {
+        let overlap_field_len = if self.overlap_len > 0 { size_of::<u32>() } else { 0 };
+        frame::HEADER_LEN + FIXED_FIELDS_LEN + overlap_field_len + entry.guarantee.len()
+    }
+
     fn get_first_block_len(&self) -> usize {
-        self.proof_len + self.bundle_len + CHECKSUM_LEN
+        self.proof_len + self.bundle_len - self.overlap_len + CHECKSUM_LEN
     }
 
     fn get_segment_block_count(&self) -> usize {
@@ -71,13 +81,29 @@ impl Record {
             bundle_len: shard.bundle_shard.len(),
             segments_len: shard.segment_shards.len(),
             segment_shard_len: shard.segment_shard_len,
+            overlap_len: shard.overlap_len,
         }
+    }
+
+    /// Returns the oldest format version that can hold the record.
+    pub(crate) fn get_format_version(&self) -> u32 {
+        if self.get_layout(false).overlap_len > 0 { 2 } else { 1 }
     }
 
     /// Checks that the record can be encoded, and returns its encoded length.
     pub(crate) fn validate(&self) -> Result<usize, Error> {
-        let layout = self.get_layout(false);
-        let len = get_head_len(&self.entry) + layout.get_blocks_len();
+        let (layout, report_hash) = (self.get_layout(false), self.entry.report_hash);
+        if let Some(ShardData { bundle_shard, segment_shards, overlap_len, .. }) = &self.shard
+            && !segment_shards
+                .get(..*overlap_len)
+                .is_some_and(|start| bundle_shard.ends_with(start))
+        {
+            let reason = format!(
+                "bundle_shard does not end with the first {overlap_len} bytes of segment_shards"
+            );
+            return Err(Error::InvalidRecord { report_hash, reason });
+        }
+        let len = layout.get_head_len(&self.entry) + layout.get_blocks_len();
         check_max_len("a record", len, MAX_RECORD_LEN)?;
         check_max_len("a segment shard", layout.segment_shard_len, MAX_RECORD_LEN)?;
         let reason = if layout.shard_index == Some(NO_SHARD) {
@@ -88,7 +114,7 @@ impl Record {
         } else {
             return Ok(len);
         };
-        Err(Error::InvalidRecord { report_hash: self.entry.report_hash, reason })
+        Err(Error::InvalidRecord { report_hash, reason })
     }
 
     /// Appends the encoding of a validated record that will be written at `location`.
@@ -106,7 +132,7 @@ impl Record {
         let start = output.len();
         if let Some(shard) = &self.shard {
             output.put_slice(&shard.proof);
-            output.put_slice(&shard.bundle_shard);
+            output.put_slice(&shard.bundle_shard[..layout.bundle_len - layout.overlap_len]);
         }
         output.put_u32(compute_block_checksum(seed, 0, &output[start..]));
         let segments = self.shard.as_ref().map_or(&[][..], |shard| &shard.segment_shards);
@@ -116,10 +142,6 @@ impl Record {
         }
         stored
     }
-}
-
-fn get_head_len(entry: &Entry) -> usize {
-    frame::HEADER_LEN + FIXED_FIELDS_LEN + entry.guarantee.len()
 }
 
 fn compute_block_checksum(seed: u64, number: usize, content: &[u8]) -> u32 {
@@ -149,11 +171,18 @@ impl StoredRecord {
             body.put_u32(entry.anchor_slot);
             body.put_u16(entry.core);
             body.put_u16(layout.shard_index.unwrap_or(NO_SHARD));
-            body.put_u8(layout.starts_batch.into());
+            let get_flag = |flag, is_set| if is_set { flag } else { 0 };
+            body.put_u8(
+                get_flag(STARTS_BATCH_FLAG, layout.starts_batch)
+                    | get_flag(OVERLAP_FLAG, layout.overlap_len > 0),
+            );
             body.put_u32(layout.proof_len as u32);
             body.put_u32(layout.bundle_len as u32);
             body.put_u32(layout.segments_len as u32);
             body.put_u32(layout.segment_shard_len as u32);
+            if layout.overlap_len > 0 {
+                body.put_u32(layout.overlap_len as u32);
+            }
             body.put_slice(&entry.guarantee);
         });
     }
@@ -162,7 +191,7 @@ impl StoredRecord {
         if body.len() < FIXED_FIELDS_LEN {
             return None;
         }
-        let entry = Entry {
+        let mut entry = Entry {
             guarantee: body.split_off(FIXED_FIELDS_LEN),
             report_hash: get_hash(&mut body),
             package_hash: get_hash(&mut body),
@@ -171,16 +200,22 @@ impl StoredRecord {
             anchor_slot: body.get_u32(),
             core: body.get_u16(),
         };
+        let (shard_index, flags) = (body.get_u16(), body.get_u8());
         let layout = Layout {
-            shard_index: Some(body.get_u16()).filter(|&index| index != NO_SHARD),
-            starts_batch: body.get_u8() != 0,
+            shard_index: Some(shard_index).filter(|&index| index != NO_SHARD),
+            starts_batch: flags & STARTS_BATCH_FLAG != 0,
             proof_len: body.get_u32() as usize,
             bundle_len: body.get_u32() as usize,
             segments_len: body.get_u32() as usize,
             segment_shard_len: body.get_u32() as usize,
+            overlap_len: match flags & OVERLAP_FLAG {
+                0 => 0,
+                _ => entry.guarantee.try_get_u32().ok().filter(|&len| len > 0)? as usize,
+            },
         };
-        let is_valid =
-            layout.get_blocks_len() <= MAX_RECORD_LEN && layout.has_whole_segment_shards();
+        let is_valid = layout.overlap_len <= layout.bundle_len.min(layout.segments_len)
+            && layout.get_blocks_len() <= MAX_RECORD_LEN
+            && layout.has_whole_segment_shards();
         is_valid.then_some(Self { entry, location, layout })
     }
 
@@ -209,7 +244,7 @@ impl StoredRecord {
 
     /// Returns the offsets of the blocks in the section.
     pub(crate) fn get_blocks_range(&self) -> Range<u64> {
-        let start = self.location.get_offset() + get_head_len(&self.entry) as u64;
+        let start = self.location.get_offset() + self.layout.get_head_len(&self.entry) as u64;
         start..start + self.layout.get_blocks_len() as u64
     }
 
@@ -256,9 +291,23 @@ impl<'a> BlockReader<'a> {
 
     /// Returns the bundle shard and the proof.
     pub fn read_bundle_shard(&self) -> Option<(Bytes, Bytes)> {
+        let mut segment_shards = Vec::with_capacity(self.layout.overlap_len + SEGMENT_BLOCK_LEN);
+        let block_count = self.layout.overlap_len.div_ceil(SEGMENT_BLOCK_LEN);
+        if block_count > 0 {
+            self.read_segment_blocks(0..block_count, &mut segment_shards)?;
+        }
+        self.read_first_block(&segment_shards)
+    }
+
+    /// Returns the bundle shard, with its overlap from `segment_shards`, and the proof.
+    fn read_first_block(&self, segment_shards: &[u8]) -> Option<(Bytes, Bytes)> {
         let block = self.read(0, self.layout.get_first_block_len())?;
         let (proof, shard) = verify_block(self.seed, 0, &block)?.split_at(self.layout.proof_len);
-        Some((block.slice_ref(shard), block.slice_ref(proof)))
+        let shard = match &segment_shards[..self.layout.overlap_len] {
+            [] => block.slice_ref(shard),
+            overlap => [shard, overlap].concat().into(),
+        };
+        Some((shard, block.slice_ref(proof)))
     }
 
     /// Appends the content of the segment blocks `blocks` to `output`.
@@ -273,14 +322,15 @@ impl<'a> BlockReader<'a> {
     }
 
     pub fn read_shard(&self) -> Option<ShardData> {
-        let (bundle_shard, proof) = self.read_bundle_shard()?;
         let mut segment_shards = Vec::with_capacity(self.layout.segments_len);
         self.read_segment_blocks(0..self.layout.get_segment_block_count(), &mut segment_shards)?;
+        let (bundle_shard, proof) = self.read_first_block(&segment_shards)?;
         Some(ShardData {
             index: self.layout.shard_index?,
             bundle_shard,
             segment_shards: segment_shards.into(),
             segment_shard_len: self.layout.segment_shard_len,
+            overlap_len: self.layout.overlap_len,
             proof,
         })
     }

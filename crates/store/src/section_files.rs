@@ -10,19 +10,21 @@ use crate::directory::{Directory, NamedFile, allow_absent};
 use crate::frame::Salt;
 use crate::identity::Header;
 use crate::record::CHECKSUM_LEN;
+use crate::restored_file::RestoredTails;
 use crate::sections::{get_section_name, list_sections};
+use crate::tail_copy::SECTION_RECORDS_START;
 use crate::{Error, Log};
 
 /// A log of the sections that were indexed with another salt than the directory's.
 const SALTS_FILE: &str = "state/section-salts";
 
-#[derive(Clone, Copy)]
 pub struct SectionFile {
     pub salt: Salt,
     /// Whether existing runs describe another file of this number.
     pub is_replaced: bool,
     /// Only readable zeros follow this offset.
     pub content_len: u64,
+    pub restored_tails: RestoredTails,
 }
 
 impl SectionFile {
@@ -43,16 +45,17 @@ pub fn examine_sections(directory: &Directory, header: Header) -> Result<Section
     let mut files = SectionFiles::new();
     for number in list_sections(directory)? {
         let Some(file) = allow_absent(directory.open(&get_section_name(number)))? else { continue };
-        let salt = header.read_section_salt(&file).map_err(|cause| Error::ForeignSection {
+        let prefix = directory.salvage_range(&file, 0, SECTION_RECORDS_START)?;
+        let salt = header.decode_section_salt(&prefix).map_err(|cause| Error::ForeignSection {
             path: file.path.clone(),
             cause: Box::new(cause),
         })?;
         let indexed_salt = *indexed_salts.get(&number).unwrap_or(&header.salt);
-        let (salt, content_len) = (salt.unwrap_or(indexed_salt), measure_content(&file)?);
-        files.insert(
-            number,
-            SectionFile { salt, is_replaced: salt.0 != indexed_salt.0, content_len },
-        );
+        let salt = salt.unwrap_or(indexed_salt);
+        let restored_tails = RestoredTails::load(directory, &file, &prefix, salt)?;
+        let content_len = measure_content(&restored_tails.apply(file))?;
+        let is_replaced = salt.0 != indexed_salt.0;
+        files.insert(number, SectionFile { salt, is_replaced, content_len, restored_tails });
     }
     Ok(files)
 }

@@ -17,7 +17,7 @@ use crate::section_files::{SectionFile, SectionFiles, examine_sections};
 use crate::{Error, Position, StoredRecord};
 
 const MAX_OPEN_FILES: usize = 32;
-const MARKER_SEARCH_LEN: usize = 64 << 10;
+const MAX_MARKER_SEARCH_LEN: usize = 64 << 10;
 /// One read of a scan covers the padding of a batch and the next head.
 const SCAN_READ_LEN: usize = 6 << 10;
 
@@ -92,13 +92,16 @@ impl Sections {
     pub fn open(directory: Directory, header: Header) -> Result<Self, Error> {
         let initial_files = examine_sections(&directory, header)?;
         let table = initial_files.keys().map(|&number| (number, SectionTotals::default()));
+        let partly_read =
+            initial_files.iter().filter(|(_, file)| file.restored_tails.has_unreadable_block);
+        let partly_scanned = Mutex::new(partly_read.map(|(&number, _)| number).collect());
         Ok(Self {
             directory,
             salt: header.salt,
             table: RwLock::new(table.collect()),
             initial_files,
             truncated_records: Mutex::default(),
-            partly_scanned: Mutex::default(),
+            partly_scanned,
             open_files: Mutex::default(),
         })
     }
@@ -165,6 +168,15 @@ impl Sections {
         self.table.write().entry(section).and_modify(|existing| existing.add(totals));
     }
 
+    /// Returns a new handle. A cached one may date from a time when the file system was read-only.
+    pub fn open_file(&self, section: u32) -> Result<NamedFile, Error> {
+        let file = self.directory.open(&get_section_name(section))?;
+        Ok(match self.initial_files.get(&section) {
+            Some(initial) => initial.restored_tails.apply(file),
+            None => file,
+        })
+    }
+
     pub fn get_file(&self, section: u32) -> Result<Arc<NamedFile>, Error> {
         let mut open_files = self.open_files.lock();
         let index = open_files.iter().rposition(|(number, _)| *number == section);
@@ -174,7 +186,7 @@ impl Sections {
         }
         drop(open_files);
 
-        let file = Arc::new(self.directory.open(&get_section_name(section))?);
+        let file = Arc::new(self.open_file(section)?);
         let mut open_files = self.open_files.lock();
         // A cached handle would keep the space of an expired section allocated.
         if self.is_retained(Location::new(section, 0)) {
@@ -296,6 +308,6 @@ fn find_next_marker(
             // The reads overlap, because a marker may straddle them.
             None => offset += (len - size_of::<Salt>()) as u64,
         }
-        len = MARKER_SEARCH_LEN;
+        len = MAX_MARKER_SEARCH_LEN.min(len + DIRECT_ALIGNMENT);
     }
 }

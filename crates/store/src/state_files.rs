@@ -9,10 +9,20 @@ use crate::aligned::DIRECT_ALIGNMENT;
 use crate::directory::{Directory, LOGS, STATE, join_name};
 use crate::frame::{self, Salt};
 use crate::log::Logs;
+use crate::tail_copy::TAIL_COPIES_LEN;
 use crate::{CheckpointLog, Error, EventFileLimits, EventFiles, Log};
 
 /// [`StateFiles::append_state`] replaces a file that has this many values.
 const MAX_APPENDED_VALUE_COUNT: usize = 1_024;
+/// An overwritten value has a spare copy in the unused end of the tail copies.
+const MAX_SPARE_COPY_LEN: usize = DIRECT_ALIGNMENT / 2;
+const SPARE_COPY_OFFSET: u64 = (TAIL_COPIES_LEN - MAX_SPARE_COPY_LEN) as u64;
+
+/// Returns the offset at which the frame of `value` ends with the last block of `file_len` bytes.
+fn get_overwrite_offset(file_len: u64, value: &[u8]) -> u64 {
+    let end = file_len.next_multiple_of(DIRECT_ALIGNMENT as u64);
+    end.saturating_sub((frame::HEADER_LEN + value.len()) as u64)
+}
 
 /// The `state` and `logs` subdirectories of a data directory.
 pub struct StateFiles {
@@ -39,12 +49,28 @@ impl StateFiles {
     pub fn read_state(&self, name: &str) -> Result<Option<Bytes>, Error> {
         let (directory, name) = (&self.directory, join_name(STATE, name)?);
         let Some(data) = directory.read_file(&name)? else { return Ok(None) };
-        let mut value = Log::decode_items(self.salt, &data).pop();
+        let mut value = self.decode_value(&data);
         if value.is_none() {
-            let data = directory.open(&name)?.read(0, data.len())?;
-            value = Log::decode_items(self.salt, &data).pop();
+            value = self.decode_value(&directory.open(&name)?.read(0, data.len())?);
         }
         value.map(Some).ok_or_else(|| Error::DamagedFile { path: directory.get_path(&name) })
+    }
+
+    /// No append follows an overwrite, so either copy of that is newer than all appended values.
+    fn decode_value(&self, data: &Bytes) -> Option<Bytes> {
+        let last = Log::decode_items(self.salt, data).pop();
+        let is_overwritten = last.as_ref().is_some_and(|value| {
+            let offset = get_overwrite_offset(data.len() as u64, value);
+            data.ends_with(&self.encode_value(offset, value))
+        });
+        let spare = data.slice(data.len().min(SPARE_COPY_OFFSET as usize)..);
+        self.salt.decode_frame(&spare, SPARE_COPY_OFFSET).filter(|_| !is_overwritten).or(last)
+    }
+
+    fn encode_value(&self, offset: u64, value: &[u8]) -> Vec<u8> {
+        let mut data = Vec::new();
+        self.salt.encode_frame(&mut data, offset, |body| body.extend_from_slice(value));
+        data
     }
 
     /// Returns whether `name` starts with a value and not with tail copies. A file of
@@ -81,13 +107,19 @@ impl StateFiles {
     }
 
     /// Writes `value` at the end of the last block of the existing file, which needs no free block.
+    /// A power loss can destroy that block, so a spare copy is synced first.
     fn overwrite_state(&self, name: &str, value: &[u8]) -> Result<(), Error> {
         let file = self.directory.open(&join_name(STATE, name)?)?;
-        let end = file.get_len()?.next_multiple_of(DIRECT_ALIGNMENT as u64);
-        let offset = end.saturating_sub((frame::HEADER_LEN + value.len()) as u64);
-        let mut data = Vec::new();
-        self.salt.encode_frame(&mut data, offset, |body| body.extend_from_slice(value));
-        file.write(&data, offset)?;
+        let (len, spare) = (file.get_len()?, self.encode_value(SPARE_COPY_OFFSET, value));
+        if len > TAIL_COPIES_LEN as u64
+            && spare.len() <= MAX_SPARE_COPY_LEN
+            && !self.starts_with_value(name)?
+        {
+            file.write(&spare, SPARE_COPY_OFFSET)?;
+            file.sync()?;
+        }
+        let offset = get_overwrite_offset(len, value);
+        file.write(&self.encode_value(offset, value), offset)?;
         file.sync()?;
         // A failed replacement may have left the file's name unsynced.
         self.directory.sync(STATE)

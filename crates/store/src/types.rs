@@ -31,8 +31,12 @@ pub struct StoreConfig {
 pub struct Tuning {
     /// The mean number of records that are indexed in memory before a flush.
     pub flush_records: usize,
-    /// The largest run that a merge may produce. It also bounds the total of the runs in memory.
+    /// The largest run that a merge may produce. A lookup of an old or absent key reads every run.
     pub max_run_records: u64,
+    /// The rows that one [`Store::maintain`](crate::Store::maintain) merges. A record has five.
+    pub merge_step_rows: u64,
+    /// The total of the rebuilt runs that stay in memory while the disk refuses them.
+    pub max_memory_records: u64,
     /// The size at which a section is closed.
     pub section_bytes: u32,
     /// The length from which a record is written and verified without the page cache.
@@ -45,7 +49,9 @@ impl Default for Tuning {
     fn default() -> Self {
         Self {
             flush_records: 4096,
-            max_run_records: 24 << 20,
+            max_run_records: 384 << 20,
+            merge_step_rows: 1 << 20,
+            max_memory_records: 24 << 20,
             section_bytes: 2 << 30,
             direct_record_bytes: 32 << 10,
             max_write_duration: Duration::from_secs(10),
@@ -66,6 +72,12 @@ pub struct Entry {
     pub guarantee: Bytes,
 }
 
+impl Entry {
+    pub(crate) fn get_position(&self) -> Position {
+        (self.anchor_slot, self.report_hash)
+    }
+}
+
 /// One validator's part of a package.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ShardData {
@@ -75,6 +87,9 @@ pub struct ShardData {
     /// The concatenated segment shards, `segment_shard_len` bytes each.
     pub segment_shards: Bytes,
     pub segment_shard_len: usize,
+    /// `bundle_shard` ends with this many first bytes of `segment_shards`, which are stored once.
+    /// Unless it is 0, the directory gets format version 2.
+    pub overlap_len: usize,
     /// The encoded proof, opaque to the store.
     pub proof: Bytes,
 }

@@ -59,7 +59,26 @@ pub enum ValidatorEvent {
     /// Something happened in a lottery.
     Ticket(TicketEvent),
     /// A block became the validator's head, in `round`. It certifies these packages.
-    BlockFinal { height: u64, hash: Hash, round: u32, certified: Vec<PackagePrefix> },
+    BlockFinal {
+        height: u64,
+        hash: Hash,
+        round: u32,
+        shape: BlockShape,
+        certified: Vec<PackagePrefix>,
+    },
+}
+
+/// What explains the time that a block has taken.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode, Serialize, Deserialize)]
+pub struct BlockShape {
+    /// From the block's own time until the validator had it as its head.
+    pub age_ms: u64,
+    /// The entries that it lists.
+    pub entry_count: u32,
+    /// The entries that it certifies.
+    pub certified_count: u32,
+    /// The bytes of its statements, which the leader sends to every voter.
+    pub statements_len: u32,
 }
 
 /// A counter, or a stage and its duration in microseconds.
@@ -79,6 +98,19 @@ pub struct ResourceSample {
     pub cpu_seconds: f64,
     /// Bytes that they have written to files so far, their histories and logs included.
     pub written_bytes: u64,
+    /// The time of all the machine's CPUs since its start.
+    #[serde(default)]
+    pub machine: MachineTimes,
+}
+
+/// What a machine's CPUs have done, for all its processes and its kernel.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct MachineTimes {
+    pub busy_seconds: f64,
+    pub idle_seconds: f64,
+    /// The wait for the hypervisor.
+    pub stolen_seconds: f64,
 }
 
 impl ResourceSample {

@@ -15,7 +15,7 @@ use coreguard_testbed::{
     NotRunnable, RunOptions,
     checker::MergedRun,
     cluster::Deployment,
-    report::{LatencyPlot, Report, SlotTable},
+    report::{LatencyPlot, PhaseTables, Report, SlotTable},
     run_scenario,
     scenario::{Overrides, ScenarioError},
     summary::Summary,
@@ -62,6 +62,12 @@ enum Command {
         #[arg(required = true)]
         summaries: Vec<PathBuf>,
     },
+    /// Prints where the time of one run's packages and machines goes, beside the limit
+    Phases {
+        /// One file per host, written by `run`
+        #[arg(required = true)]
+        summaries: Vec<PathBuf>,
+    },
     #[command(hide = true)]
     Validator(validator::Arguments),
 }
@@ -97,6 +103,7 @@ fn main() -> ExitCode {
             .and_then(|merged| publish_report(&merged, report.as_deref())),
         Command::Plot { summaries, output } => write_plot(&summaries, &output).map(|()| true),
         Command::Slots { summaries } => print_slots(&summaries).map(|()| true),
+        Command::Phases { summaries } => print_phases(&summaries).map(|()| true),
         Command::Validator(arguments) => validator::run(arguments).map(|()| true),
     };
     match result {
@@ -197,6 +204,10 @@ fn write_plot(summary_paths: &[PathBuf], output_path: &Path) -> anyhow::Result<(
 fn print_slots(summary_paths: &[PathBuf]) -> anyhow::Result<()> {
     let run = MergedRun::new(read_summaries(summary_paths)?)?;
     Ok(write!(std::io::stdout(), "{}", SlotTable(&run))?)
+}
+
+fn print_phases(summary_paths: &[PathBuf]) -> anyhow::Result<()> {
+    Ok(write!(std::io::stdout(), "{}", PhaseTables::new(read_summaries(summary_paths)?)?)?)
 }
 
 fn read_summaries(paths: &[PathBuf]) -> anyhow::Result<Vec<Summary>> {

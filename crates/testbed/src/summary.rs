@@ -122,6 +122,8 @@ pub struct PackageOutcome {
     pub receipt_ms: Option<f64>,
     /// From the due time until a validator of this host had the block that certifies it.
     pub final_ms: Option<f64>,
+    /// From the due time until a follower had verified that block, if the scenario has `final_p99_ms`.
+    pub followed_ms: Option<f64>,
     /// The hash under which it got its receipt.
     #[serde_as(as = "Option<Hex>")]
     pub receipt_hash: Option<WorkPackageHash>,

@@ -19,10 +19,16 @@ pub struct Usage {
     pub elapsed_us: u64,
     /// CPU time by thread pool.
     pub cpu_us: BTreeMap<String, u64>,
+    /// The time for which threads were runnable without a CPU, by thread pool.
+    #[serde(default)]
+    pub run_queue_us: BTreeMap<String, u64>,
     /// How often a thread was scheduled on a CPU.
     pub context_switch_count: u64,
     /// Syncs of files and directories.
     pub flush_count: u64,
+    /// The time in those syncs.
+    #[serde(default)]
+    pub flush_us: u64,
     /// Shards that became durable.
     pub shard_count: u64,
     /// Datagrams sent.
@@ -31,6 +37,9 @@ pub struct Usage {
     pub sent_bytes: u64,
     /// Sent bytes that QUIC declared lost.
     pub lost_bytes: u64,
+    /// The bits that the pacer would have allowed at its rate at the end of each slot.
+    #[serde(default)]
+    pub pacer_bits: u64,
     /// Handshakes started.
     pub dial_count: u64,
     /// Streams opened, by their kind.
@@ -43,13 +52,18 @@ impl Usage {
         for (pool, &cpu_us) in &other.cpu_us {
             apply(self.cpu_us.entry(pool.clone()).or_default(), cpu_us);
         }
+        for (pool, &wait_us) in &other.run_queue_us {
+            apply(self.run_queue_us.entry(pool.clone()).or_default(), wait_us);
+        }
         for (&kind, &count) in &other.stream_counts {
             apply(self.stream_counts.entry(kind).or_default(), count);
         }
+        apply(&mut self.pacer_bits, other.pacer_bits);
         apply(&mut self.dial_count, other.dial_count);
         apply(&mut self.elapsed_us, other.elapsed_us);
         apply(&mut self.context_switch_count, other.context_switch_count);
         apply(&mut self.flush_count, other.flush_count);
+        apply(&mut self.flush_us, other.flush_us);
         apply(&mut self.shard_count, other.shard_count);
         apply(&mut self.datagram_count, other.datagram_count);
         apply(&mut self.sent_bytes, other.sent_bytes);

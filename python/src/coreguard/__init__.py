@@ -1,6 +1,15 @@
 """The coreguard client: submit data, verify receipts, follow cores and fetch proven segments."""
 
-from ._native import MAX_FILE_SIZE, SEGMENT_SIZE, Cursor, Journal, Network, verify_receipt
+from ._native import (
+    MAX_FILE_SIZE,
+    SEGMENT_SIZE,
+    Cursor,
+    Journal,
+    LedgerCursor,
+    Network,
+    verify_file_receipt,
+    verify_receipt,
+)
 from .builder import build_package, load_key
 from .chain import ChainSubmitter, PendingBlock
 from .client import Client
@@ -12,6 +21,7 @@ from .errors import (
     ExpiredError,
     IncompleteListingError,
     InvalidDataError,
+    LedgerForkError,
     OutcomeUnknownError,
     Reason,
     RefusedError,
@@ -20,11 +30,13 @@ from .errors import (
     UnavailableError,
     UnconfirmedReceiptError,
 )
-from .follower import Follower
+from .follower import FinalPackage, Follower, LedgerFollower
 from .values import (
     Bundle,
     Certificate,
     Description,
+    FileProgress,
+    FileReceipt,
     Guarantee,
     Import,
     ListedPackage,
@@ -51,12 +63,18 @@ __all__ = [
     "Description",
     "ExpiredCursorError",
     "ExpiredError",
+    "FileProgress",
+    "FileReceipt",
+    "FinalPackage",
     "Follower",
     "Guarantee",
     "Import",
     "IncompleteListingError",
     "InvalidDataError",
     "Journal",
+    "LedgerCursor",
+    "LedgerFollower",
+    "LedgerForkError",
     "ListedPackage",
     "Network",
     "OutcomeUnknownError",
@@ -76,5 +94,6 @@ __all__ = [
     "WorkError",
     "build_package",
     "load_key",
+    "verify_file_receipt",
     "verify_receipt",
 ]

@@ -8,6 +8,7 @@ from typing import Any, Final, Generic, Self, TypeAlias, TypeVar, final
 
 from .values import (
     Bundle,
+    FileReceipt,
     Guarantee,
     Import,
     JournalEntry,
@@ -25,6 +26,7 @@ __all__ = [
     "MAX_FILE_SIZE",
     "MAX_REFINE_GAS",
     "PUBLISH_CODE_HASH",
+    "PUBLISH_TRANSPOSED_CODE_HASH",
     "SEGMENT_SIZE",
     "Call",
     "ChainSubmitter",
@@ -32,6 +34,8 @@ __all__ = [
     "Cursor",
     "Follower",
     "Journal",
+    "LedgerCursor",
+    "LedgerFollower",
     "Network",
     "Parameters",
     "PendingBlock",
@@ -41,6 +45,7 @@ __all__ = [
     "load_secret_key",
     "receive_message",
     "start_runtime",
+    "verify_file_receipt",
     "verify_receipt",
 ]
 
@@ -51,18 +56,27 @@ _ChainOptions: TypeAlias = tuple[Sequence[int], int, str | PathLike[str] | None,
 MAX_FILE_SIZE: Final[int]
 MAX_REFINE_GAS: Final[int]
 PUBLISH_CODE_HASH: Final[bytes]
+PUBLISH_TRANSPOSED_CODE_HASH: Final[bytes]
 SEGMENT_SIZE: Final[int]
 
 def start_runtime(worker_command: Sequence[str]) -> None: ...
 def receive_message() -> Callable[[], object] | tuple[int, str]: ...
 def load_secret_key(path: str | PathLike[str]) -> bytes: ...
 def build_package(
-    network: Network, secret_key: bytes, core: int, work: _Work, anchor_slot: int | None
-) -> bytes: ...
+    network: Network,
+    secret_key: bytes,
+    core: int,
+    work: _Work,
+    anchor_slot: int | None,
+    package_hash: bytes | None,
+) -> tuple[bytes, bytes | None]: ...
 def compute_file_root(data: bytes) -> bytes | None: ...
 def is_segment_proven(
     segments_root: bytes, index: int, data: bytes, proof: Sequence[bytes]
 ) -> bool: ...
+def verify_file_receipt(
+    network: Network, receipt_path: str | PathLike[str], path: str | PathLike[str] | None = None
+) -> FileReceipt: ...
 def verify_receipt(
     network: Network, contents: bytes, *, allow_unconfirmed: bool = False
 ) -> Receipt: ...
@@ -133,6 +147,28 @@ class Follower:
     def advance_cursor(self) -> Call[tuple[Cursor, Guarantee | None, bool, bool]]: ...
 
 @final
+class LedgerCursor:
+    @staticmethod
+    def create(
+        network: Network, cores: Iterable[int], *, from_slot: int = 0, builder: bytes | None = None
+    ) -> LedgerCursor: ...
+    @staticmethod
+    def parse(text: str) -> LedgerCursor: ...
+    @staticmethod
+    def load(path: str | PathLike[str]) -> LedgerCursor: ...
+    @property
+    def cores(self) -> set[int]: ...
+    @property
+    def builder(self) -> bytes | None: ...
+    def __eq__(self, value: object, /) -> bool: ...
+    def __hash__(self) -> int: ...
+
+@final
+class LedgerFollower:
+    def __new__(cls, client: Client, cursor: LedgerCursor) -> Self: ...
+    def advance_cursor(self) -> Call[tuple[LedgerCursor, tuple[Guarantee, int, int] | None]]: ...
+
+@final
 class ChainSubmitter:
     def __new__(cls, client: Client) -> Self: ...
     def start(self, secret_key: bytes, core: int, options: _ChainOptions) -> Call[object]: ...
@@ -167,6 +203,16 @@ class Client:
         timeout_secs: float,
         is_checked: bool,
     ) -> Call[Receipt]: ...
+    def submit_file(
+        self,
+        secret_key: bytes,
+        paths: tuple[Path, Path, Path],
+        cores: Sequence[int],
+        timeout_secs: float,
+    ) -> Call[FileReceipt]: ...
+    def download_file(
+        self, paths: tuple[Path, Path], offset: int, length: int | None, from_shards: bool
+    ) -> Call[int]: ...
     def compute_report(
         self, package: Package, refinements: Sequence[Refinement] | None
     ) -> Call[Report]: ...

@@ -31,8 +31,25 @@ def build_package(
 
     For `program`, `data` is extrinsic 0. Each of `imports` is an `Import`, or a segments root and
     a segment index. `anchor_slot` defaults to the current slot. Raises `ValueError` if the package
-    would exceed a limit.
+    would exceed a limit. Large `data` without imports is transposed, which halves its shards, if
+    `network` lists the program `publish-transposed`.
     """
+    return sign_work(network, key, core, data, program, imports, anchor_slot, None)
+
+
+def sign_work(
+    network: Network,
+    key: Ed25519PrivateKey,
+    core: int,
+    data: bytes,
+    program: Program | None,
+    imports: Imports,
+    anchor_slot: int | None,
+    package_hash: bytes | None,
+) -> Package:
+    """As `build_package`. `package_hash` selects the layout of a package that was issued."""
     work = (data, program, [Import(*each) for each in imports])
-    encoding = _native.build_package(network, key.private_bytes_raw(), core, work, anchor_slot)
-    return Package(core, encoding, data + program.blob if program else data)
+    encoding, transposed_data = _native.build_package(
+        network, key.private_bytes_raw(), core, work, anchor_slot, package_hash
+    )
+    return Package(core, encoding, transposed_data or (data + program.blob if program else data))

@@ -9,13 +9,15 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from . import _native
 from ._calls import run_call, start_runtime
-from ._native import Cursor, Journal, Network
-from .builder import Imports, build_package
+from ._native import Cursor, Journal, LedgerCursor, Network
+from .builder import Imports, sign_work
 from .errors import CoreguardError, OutcomeUnknownError, ReportMismatchError, UnavailableError
-from .follower import Follower
+from .follower import Follower, LedgerFollower
 from .values import (
     Bundle,
     Description,
+    FileProgress,
+    FileReceipt,
     Guarantee,
     Import,
     ListedPackage,
@@ -28,6 +30,7 @@ from .values import (
 )
 
 GuaranteeCallback = Callable[[Guarantee], object]
+ProgressCallback = Callable[[FileProgress], object]
 ExpectedReport = Report | Callable[[Package], Awaitable[Report]]
 ReportCheck = bool | ExpectedReport
 """Whether to compute the expected report, or that report, or a function that returns it."""
@@ -121,10 +124,53 @@ class Client:
         if isinstance(report_check, bool):
             return receipt
         core, slot = receipt.report.core, receipt.report.anchor_slot
-        package = build_package(
-            self.network, key, core, data, program=program, imports=imports, anchor_slot=slot
-        )
+        package_hash = receipt.report.package_hash
+        package = sign_work(self.network, key, core, data, program, imports, slot, package_hash)
         return await _check_receipt(receipt, _get_report(report_check, package), deadline)
+
+    async def submit_file(
+        self,
+        key: Ed25519PrivateKey,
+        path: str | Path,
+        receipt_path: str | Path,
+        *,
+        cores: Sequence[int] = (),
+        journal_path: str | Path | None = None,
+        timeout_secs: float = DEFAULT_TIMEOUT_SECS,
+        on_progress: ProgressCallback | None = None,
+    ) -> FileReceipt:
+        """Publishes the regular file at `path`, of any size, and writes one receipt.
+
+        Its parts go to `cores`, by default all that authorize `key`, and each has `timeout_secs`.
+        After a crash or an error, the same call publishes only the parts that `journal_path`, by
+        default `RECEIPT_PATH.journal`, lacks. A part may be certified twice. Raises as
+        `submit_package` does, and `ValueError` if `key` is not authorized or the file is modified.
+        """
+        journal_path = Path(journal_path or f"{receipt_path}.journal")
+        paths = Path(path).absolute(), Path(receipt_path).absolute(), journal_path.absolute()
+        call = self._client.submit_file(key.private_bytes_raw(), paths, cores, timeout_secs)
+        return await run_call(call, on_progress)
+
+    async def download_file(
+        self,
+        receipt_path: str | Path,
+        path: str | Path,
+        *,
+        offset: int = 0,
+        length: int | None = None,
+        from_shards: bool = False,
+        on_progress: ProgressCallback | None = None,
+    ) -> int:
+        """Writes the verified file of a receipt, or `length` bytes from `offset`, to `path`.
+
+        Returns the number of bytes. `path` appears complete or not at all. Raises `ValueError` if
+        the range is not within the file, `InvalidDataError` or `UnavailableError`.
+        """
+        if offset < 0 or (length or 0) < 0:
+            raise ValueError(f"offset is {offset} and length is {length}; neither may be negative")
+        paths = Path(receipt_path).absolute(), Path(path).absolute()
+        call = self._client.download_file(paths, offset, length, from_shards)
+        return await run_call(call, on_progress)
 
     async def compute_report(
         self, package: Package, refinements: Sequence[Refinement] | None = None
@@ -184,6 +230,10 @@ class Client:
     def follow_packages(self, cursor: Cursor) -> Follower:
         """Returns an async iterator over each certified package that `cursor` has not passed."""
         return Follower(self._client, cursor)
+
+    def follow_ledger(self, cursor: LedgerCursor) -> LedgerFollower:
+        """As `follow_packages`, in the ledger's final order and through any one validator."""
+        return LedgerFollower(self._client, cursor)
 
     async def fetch_segments(
         self, guarantee: Guarantee, indices: Sequence[int], *, from_shards: bool = False

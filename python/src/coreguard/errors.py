@@ -4,7 +4,7 @@ from enum import IntEnum
 from typing import TYPE_CHECKING
 
 if TYPE_CHECKING:
-    from ._native import Cursor
+    from ._native import Cursor, LedgerCursor
     from .values import ListedPackage, Receipt, Report
 
 
@@ -131,7 +131,11 @@ class ReportMismatchError(CoreguardError):
 class ExpiredCursorError(CoreguardError):
     """Packages that a follower has not returned may have left retention."""
 
-    def __init__(self, message: str, next_cursor: "Cursor | None") -> None:
+    def __init__(self, message: str, next_cursor: "Cursor | LedgerCursor | None") -> None:
         super().__init__(message)
         self.next_cursor = next_cursor
-        """If only unconfirmed reports have expired, the cursor that continues without them."""
+        """A cursor that continues without them, if there is one."""
+
+
+class LedgerForkError(CoreguardError):
+    """The ledger no longer has the history that a follower of the final order has returned."""

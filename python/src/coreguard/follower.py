@@ -1,10 +1,11 @@
 """Follows cores: every certified package once, past and then live."""
 
+from dataclasses import dataclass
 from typing import Self
 
 from . import _native
 from ._calls import CallSequence
-from ._native import Cursor
+from ._native import Cursor, LedgerCursor
 from .values import Guarantee
 
 
@@ -48,3 +49,40 @@ class Follower:
             self._cursor, guarantee, self._is_disputed, self._is_order_uncertain = step
             if guarantee:
                 return guarantee
+
+
+@dataclass(frozen=True)
+class FinalPackage:
+    """A certified package, and its position in the final order."""
+
+    guarantee: Guarantee
+    height: int
+    """The block that has certified it."""
+    index: int
+    """Its index among that block's certifications of all cores."""
+
+
+class LedgerFollower:
+    """An endless asynchronous iterator over the final order, which is the same for every follower.
+
+    It retries while validators fail, and raises only `ExpiredCursorError` and `LedgerForkError`
+    while its client is open. Cancelling `anext` loses nothing.
+    """
+
+    def __init__(self, client: _native.Client, cursor: LedgerCursor) -> None:
+        self._steps = CallSequence(_native.LedgerFollower(client, cursor).advance_cursor)
+        self._cursor = cursor
+
+    @property
+    def cursor(self) -> LedgerCursor:
+        """Resumes after the last package that was returned."""
+        return self._cursor
+
+    def __aiter__(self) -> Self:
+        return self
+
+    async def __anext__(self) -> FinalPackage:
+        while True:
+            self._cursor, package = await self._steps.receive_next()
+            if package:
+                return FinalPackage(*package)

@@ -127,7 +127,11 @@ class Report:
     def get_file_size(self) -> int:
         """Returns the size of the published file, if this reports one successful `publish`."""
         match self.digests:
-            case [Digest(_native.PUBLISH_CODE_HASH, bytes(output))] if len(output) == 4:
+            case [
+                Digest(
+                    _native.PUBLISH_CODE_HASH | _native.PUBLISH_TRANSPOSED_CODE_HASH, bytes(output)
+                )
+            ] if len(output) == 4:
                 return int.from_bytes(output, "little")
         raise InvalidDataError(f"package 0x{self.package_hash.hex()} did not publish a file")
 
@@ -174,6 +178,26 @@ class Receipt:
     def encode(self) -> bytes:
         """Returns the contents of a receipt file."""
         return self._encoding
+
+
+@dataclass(frozen=True)
+class FileReceipt:
+    """What the verified receipt of a file of any size says."""
+
+    file_size: int
+    builder: bytes | None
+    """The builder's public key. It is `None` for the receipt of a single package."""
+    package_hashes: tuple[bytes, ...] = field(repr=False)
+    """The package of each part, in the file's order."""
+    retention_end_slot: int
+    """The slot in which the retention of the oldest part ends."""
+
+
+class FileProgress(NamedTuple):
+    """The bytes of a file that are certified, or those of a range that are written."""
+
+    completed_size: int
+    total_size: int
 
 
 @dataclass(frozen=True)

@@ -138,6 +138,7 @@ fn build_records(schedule: &Schedule, number: u32, shard_bytes: usize) -> Result
         let proof =
             [&digest.bundle_shard_hash[..], &digest.segment_shards_root, &shard.justification];
         let shard = ShardData {
+            overlap_len: 0,
             index,
             proof: proof.concat().into(),
             bundle_shard: shard.bundle_shard,

@@ -1,14 +1,17 @@
 //! `coreguard fetch`.
 
-use std::{ops::RangeInclusive, path::PathBuf};
+use std::{
+    ops::{Bound, RangeInclusive},
+    path::{Path, PathBuf},
+};
 
-use anyhow::{Result, ensure};
-use coreguard_client::Source;
+use anyhow::{Context, Result, ensure};
+use coreguard_client::{Client, FileReceipt, Source};
 use futures::FutureExt;
 
 use crate::{
     inputs::{PackageArgs, parse_index_range},
-    output::{Report, check_output, write_output},
+    output::{Report, check_output, is_stream, open_stream, print_file_progress, write_output},
 };
 
 #[derive(clap::Subcommand)]
@@ -24,7 +27,29 @@ pub enum Command {
         ranges: Vec<RangeInclusive<u16>>,
     },
     /// The file that `submit` published, or gave to a PVM program
-    File(Args),
+    File {
+        #[command(flatten)]
+        args: Args,
+        #[command(flatten)]
+        range: RangeArgs,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct RangeArgs {
+    /// The offset of the first byte to fetch
+    #[arg(long, value_name = "BYTES", default_value_t = 0)]
+    offset: u64,
+    /// The number of bytes to fetch [default: to the end of the file]
+    #[arg(long, value_name = "BYTES")]
+    length: Option<u64>,
+}
+
+impl RangeArgs {
+    fn to_bounds(&self) -> (Bound<u64>, Bound<u64>) {
+        let end = self.length.map(|length| self.offset.saturating_add(length));
+        (Bound::Included(self.offset), end.map_or(Bound::Unbounded, Bound::Excluded))
+    }
 }
 
 #[derive(clap::Args)]
@@ -40,19 +65,27 @@ pub struct Args {
 }
 
 pub async fn run(command: Command) -> Result<Report> {
-    let (Command::Bundle(args) | Command::Segments { args, .. } | Command::File(args)) = &command;
+    let (Command::Bundle(args) | Command::Segments { args, .. } | Command::File { args, .. }) =
+        &command;
     check_output(&args.output, &args.package.list_input_paths())?;
     let source = if args.from_shards { Source::Shards } else { Source::Any };
     (args.package.network)
         .run_with_client(async |client| {
-            let is_file = matches!(command, Command::File(_));
+            if let Command::File { range, .. } = &command
+                && let Some(path) = args.package.find_file_receipt()
+            {
+                return fetch_parts(client, path, range, source, &args.output).await;
+            }
+            let is_file = matches!(command, Command::File { .. });
             let guarantee = args.package.find_guarantee(client, is_file).await?;
             let fetch = async {
                 Ok::<_, anyhow::Error>(match &command {
                     Command::Bundle(_) => {
                         client.fetch_bundle(&guarantee, source).await?.encoded().clone()
                     }
-                    Command::File(_) => client.fetch_file(&guarantee, source).await?,
+                    Command::File { range, .. } => {
+                        client.fetch_file_range(&guarantee, range.to_bounds(), source).await?
+                    }
                     Command::Segments { ranges, .. } => {
                         let indices = match ranges.as_slice() {
                             [] => (0..guarantee.export_count()).collect(),
@@ -74,6 +107,26 @@ pub async fn run(command: Command) -> Result<Report> {
             Ok(report.with("is_certified", is_certified).with("byte_count", contents.len()))
         })
         .await
+}
+
+async fn fetch_parts(
+    client: &Client,
+    receipt_path: &Path,
+    range: &RangeArgs,
+    source: Source,
+    output: &Path,
+) -> Result<Report> {
+    let (receipt, range) = (FileReceipt::open(receipt_path, client.network())?, range.to_bounds());
+    let on_progress = |progress| print_file_progress("fetched", progress);
+    let byte_count = if is_stream(output) {
+        let stream =
+            open_stream(output).with_context(|| format!("cannot write {}", output.display()))?;
+        client.copy_file(&receipt, range, source, stream, on_progress).await?
+    } else {
+        client.download_file(&receipt, range, source, output, on_progress).await?
+    };
+    let report = Report::from_file_receipt(client.parameters(), &receipt);
+    Ok(report.with("is_certified", true).with("byte_count", byte_count))
 }
 
 fn expand_ranges(ranges: &[RangeInclusive<u16>]) -> Result<Vec<u16>> {

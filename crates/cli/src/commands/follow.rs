@@ -1,13 +1,11 @@
 //! `coreguard follow`.
 
-use std::{
-    path::{Path, PathBuf},
-    pin::pin,
-    sync::Arc,
-};
+use std::{path::PathBuf, pin::pin, str::FromStr, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
-use coreguard_client::{Client, Cursor, Follower, PackageFilter};
+use coreguard_client::{
+    Client, Cursor, Error, FinalPackage, Follower, LedgerCursor, LedgerFollower, PackageFilter,
+};
 use coreguard_protocol::{CoreIndex, Public, Slot, VerifiedGuarantee, hex::parse_hex};
 use coreguard_refine::BuiltinRefiner;
 use tokio::{
@@ -44,6 +42,50 @@ pub struct Args {
     /// Audit each package before it is printed, and mark it if the audit fails
     #[arg(long)]
     audit: bool,
+    /// Print the packages in the ledger's final order, which is the same for every follower
+    #[arg(long = "final")]
+    is_final: bool,
+}
+
+/// A follower of either order.
+enum Source {
+    Certified(Box<Follower>),
+    Final(Box<LedgerFollower>),
+}
+
+impl Source {
+    /// Returns the follower that `args` selects, and its cursor file.
+    fn open(args: &Args, client: &Client) -> Result<(Self, Option<CursorFile>)> {
+        let (network, cores) = (client.network(), args.cores.iter().copied().collect());
+        let filter = PackageFilter { cores, builder: args.builder };
+        // A wrong core must not leave a lock file.
+        let follower = client.follow(Cursor::new(network, filter.clone(), args.from_slot))?;
+        let check_filter = |saved: &PackageFilter| {
+            ensure!(
+                *saved == filter,
+                "--cursor was written with another --core or --builder; use one file for each selection"
+            );
+            Ok(())
+        };
+        if args.is_final {
+            let (file, cursor) = open_cursor_file::<LedgerCursor>(args)?;
+            let cursor =
+                cursor.unwrap_or(LedgerCursor::new(network, filter.clone(), args.from_slot));
+            check_filter(cursor.filter())?;
+            return Ok((Self::Final(client.follow_ledger(cursor)?.into()), file));
+        }
+        let (file, cursor) = open_cursor_file::<Cursor>(args)?;
+        let cursor = cursor.unwrap_or_else(|| follower.cursor().clone());
+        check_filter(cursor.filter())?;
+        Ok((Self::Certified(client.follow(cursor)?.into()), file))
+    }
+
+    fn format_cursor(&self) -> String {
+        match self {
+            Self::Certified(follower) => follower.cursor().to_string(),
+            Self::Final(follower) => follower.cursor().to_string(),
+        }
+    }
 }
 
 pub fn run(args: Args, is_json: bool) -> Result<Report> {
@@ -60,21 +102,8 @@ async fn print_packages(
     is_json: bool,
     delivery: &mut Option<Delivery>,
 ) -> Result<()> {
-    let filter =
-        PackageFilter { cores: args.cores.iter().copied().collect(), builder: args.builder };
-    let mut follower =
-        client.follow(Cursor::new(client.network(), filter.clone(), args.from_slot))?;
-    if let Some(path) = &args.cursor {
-        let (file, cursor) = open_cursor_file(path, &args.network)?;
-        if let Some(cursor) = cursor {
-            ensure!(
-                *cursor.filter() == filter,
-                "--cursor was written with another --core or --builder; use one file for each selection"
-            );
-            follower = client.follow(cursor)?;
-        }
-        *delivery = Some(Delivery::new(file, std::io::stdout())?);
-    }
+    let (mut follower, file) = Source::open(args, client)?;
+    *delivery = file.map(|file| Delivery::new(file, std::io::stdout())).transpose()?;
     if !is_json {
         print_progress(TABLE_HEADER);
     }
@@ -98,7 +127,7 @@ async fn print_packages(
         }
         // Nothing is awaited since the line was written, so SIGINT and SIGTERM cannot repeat it.
         if let Some(delivery) = delivery {
-            delivery.add_cursor(line.len(), follower.cursor().to_string())?;
+            delivery.add_cursor(line.len(), follower.format_cursor())?;
         }
     }
 }
@@ -107,33 +136,56 @@ async fn print_packages(
 async fn format_next_line(
     args: &Args,
     client: &Client,
-    follower: &mut Follower,
+    follower: &mut Source,
     is_json: bool,
 ) -> Result<String> {
-    let Some(guarantee) = follower.advance_cursor().await? else { return Ok(String::new()) };
+    let (mut is_disputed, mut is_order_uncertain, mut position) = (false, false, None);
+    let guarantee = match follower {
+        Source::Certified(follower) => {
+            let guarantee = follower.advance_cursor().await?;
+            (is_disputed, is_order_uncertain) =
+                (follower.is_disputed(), follower.is_order_uncertain());
+            guarantee
+        }
+        Source::Final(follower) => {
+            follower.advance_cursor().await?.map(|FinalPackage { guarantee, height, index }| {
+                position = Some((height, index));
+                guarantee
+            })
+        }
+    };
+    let Some(guarantee) = guarantee else { return Ok(String::new()) };
     let (report, status) = describe_package(args, client, &guarantee).await?;
     if !is_json {
-        let status = if follower.is_disputed() && !args.audit { "disputed" } else { status };
+        let status = if is_disputed && !args.audit { "disputed" } else { status };
         return Ok(format_row(&guarantee, client.find_builder(&guarantee).await, status) + "\n");
     }
     let mut report = (report.with_description(client.describe_package(&guarantee).await))
         .with("is_certified", true);
-    if follower.is_disputed() {
+    if let Some((height, index)) = position {
+        report = report.with("height", height).with("index", index);
+    }
+    if is_disputed {
         report = report.with("is_disputed", true);
     }
-    if follower.is_order_uncertain() {
+    if is_order_uncertain {
         report = report.with("is_order_uncertain", true);
     }
     if args.cursor.is_some() {
-        report = report.with("cursor", follower.cursor().to_string());
+        report = report.with("cursor", follower.format_cursor());
     }
     Ok(format!("{}\n", report.into_json()))
 }
 
-fn open_cursor_file(path: &Path, network: &NetworkArg) -> Result<(CursorFile, Option<Cursor>)> {
+fn open_cursor_file<C: FromStr<Err = Error>>(
+    args: &Args,
+) -> Result<(Option<CursorFile>, Option<C>)> {
+    let Some(path) = &args.cursor else { return Ok((None, None)) };
     ensure!(!is_stream(path), "--cursor is {}, but must be a regular file", path.display());
-    check_output(path, &[&network.network_file.path])?;
-    CursorFile::open(path).with_context(|| format!("cannot use {} as --cursor", path.display()))
+    check_output(path, &[&args.network.network_file.path])?;
+    let (file, cursor) = CursorFile::open(path)
+        .with_context(|| format!("cannot use {} as --cursor", path.display()))?;
+    Ok((Some(file), cursor))
 }
 
 /// Returns the package's JSON fields, and its status for the table.

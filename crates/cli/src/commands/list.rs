@@ -1,6 +1,6 @@
 //! `coreguard list`.
 
-use std::{iter, mem, ops::Range};
+use std::{mem, ops::Range};
 
 use anyhow::{Context, Result, ensure};
 use coreguard_client::{Client, Error};
@@ -13,8 +13,6 @@ use crate::{
     output::{Report, write_stdout},
 };
 
-/// The slots whose packages are in memory at once. A core admits about two packages per slot.
-const WINDOW_SLOTS: Slot = 2_048;
 /// The JSON description of a package with imports takes one request.
 const MAX_CONCURRENT_DESCRIPTIONS: usize = 32;
 const INCOMPLETE_MESSAGE: &str = "the listing may be incomplete, because not every validator of the \
@@ -47,40 +45,32 @@ pub async fn run(args: Args, is_json: bool) -> Result<Report> {
     args.network.run_with_client(task).await.map(|()| Report::default())
 }
 
-/// Prints each window of slots before it lists the next. After an error, the JSON is incomplete.
+/// Prints each page before it lists the next. After an error, the JSON is incomplete.
 async fn print_packages(
     client: &Client,
     core: CoreIndex,
     slots: Range<Slot>,
     is_json: bool,
 ) -> Result<()> {
-    let (overtaken_ranges, first_slot) = match client.find_listed_anchors(slots.clone()).await {
-        // The first window fails alike, and is then listed as possibly incomplete.
-        Err(Error::UnknownEpoch { .. }) => (Vec::new(), slots.start),
-        result => result?,
-    };
-    let slot = client.get_current_slot();
-    let ranges = overtaken_ranges.into_iter().chain(iter::once(first_slot..slots.end));
-    let mut windows = ranges.flat_map(|range| split_range(range, slot)).peekable();
     let mut text = if is_json { r#"{"packages":["#.into() } else { format!("{TABLE_HEADER}\n") };
     let (mut separator, mut completeness) = ("", Ok(()));
-    while let Some(window) = windows.next() {
-        let is_last = windows.peek().is_none();
-        let mut guarantees = Vec::new();
+    let mut remaining_slots = Some(slots);
+    while let Some(slots) = remaining_slots {
+        let mut page = None;
         if completeness.is_ok() {
-            match client.list_guarantees(core, window.clone()).await {
+            match client.list_page(core, slots.clone()).await {
                 Err(error @ Error::UnknownEpoch { .. }) => {
                     completeness = Err(error).context(INCOMPLETE_MESSAGE)
                 }
-                result => guarantees = result?,
+                result => page = Some(result?),
             }
         }
         if completeness.is_err() {
-            let Ok(known) = client.list_known_guarantees(core, window).await else {
-                return completeness;
-            };
-            guarantees = known;
+            page = client.list_known_page(core, slots).await.ok();
         }
+        let Some(page) = page else { return completeness };
+        let (guarantees, is_last) = (page.guarantees, page.remaining_slots.is_none());
+        remaining_slots = page.remaining_slots;
         let certifications = client.check_certified(&guarantees).await?;
         let mut entries = stream::iter(guarantees.iter().zip(certifications))
             .map(|(guarantee, is_certified)| format_entry(client, guarantee, is_certified, is_json))
@@ -97,18 +87,6 @@ async fn print_packages(
         }
     }
     completeness
-}
-
-/// Splits `slots` into one or more windows. The one that contains `current_slot` is the last.
-fn split_range(slots: Range<Slot>, current_slot: Slot) -> impl Iterator<Item = Range<Slot>> {
-    let Range { start, end } = slots;
-    let get_window = move |first_slot: Slot| {
-        let window_end = first_slot.saturating_add(WINDOW_SLOTS);
-        first_slot..if window_end > current_slot { end } else { window_end.min(end) }
-    };
-    iter::successors(Some(get_window(start)), move |last| {
-        (last.end < end).then(|| get_window(last.end))
-    })
 }
 
 async fn format_entry(

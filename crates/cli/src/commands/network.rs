@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use coreguard_client::{
-    Client,
+    Client, ClientConfig,
     authority::{Authority, Change, DesiredState, Planner, Rollup},
     files::PUBLIC_MODE,
 };
@@ -33,6 +33,8 @@ pub enum Command {
     Create(CreateArgs),
     /// Keep the schedule signed ahead, following a desired-state file
     Authority(AuthorityArgs),
+    /// Resume a ledger whose validators have lost a third or more of their keys
+    Recover(AuthorityInputs),
     /// Print a network's ID and parameters, offline
     Show(NetworkFileArg),
     /// Print the current validators that answer, as values for --bootstrap-peer
@@ -64,7 +66,7 @@ pub struct CreateArgs {
 }
 
 #[derive(clap::Args)]
-pub struct AuthorityArgs {
+pub struct AuthorityInputs {
     #[command(flatten)]
     network: NetworkArg,
     #[command(flatten)]
@@ -72,6 +74,12 @@ pub struct AuthorityArgs {
     /// Where signed records are kept [default: the key file's path with .records appended]
     #[arg(long, value_name = "FILE")]
     records: Option<PathBuf>,
+}
+
+#[derive(clap::Args)]
+pub struct AuthorityArgs {
+    #[command(flatten)]
+    inputs: AuthorityInputs,
     /// Exit once the records that are due have reached a quorum of validators
     #[arg(long)]
     once: bool,
@@ -89,11 +97,12 @@ pub struct AuthorityArgs {
 pub fn run(command: Command) -> Result<Report> {
     match command {
         Command::Create(args) => create_network(args),
-        Command::Authority(args) if args.dry_run => run_interruptible(preview_changes(args)),
+        Command::Authority(args) if args.dry_run => run_interruptible(preview_changes(args.inputs)),
         Command::Authority(args) if args.once => run_interruptible(run_authority(args)),
         Command::Authority(args) => {
             Ok(run_until_shutdown(run_authority(args))?.unwrap_or_default())
         }
+        Command::Recover(args) => run_interruptible(recover_ledger(args)),
         Command::Show(network) => Ok(describe_network(&network.load()?)),
         Command::Peers(network) => run_interruptible(network.run_with_client(list_peers)),
     }
@@ -105,9 +114,15 @@ impl PlanArgs {
     }
 }
 
-impl AuthorityArgs {
+impl AuthorityInputs {
     fn get_records_path(&self) -> PathBuf {
         self.records.clone().unwrap_or_else(|| self.plan.key.with_added_extension("records"))
+    }
+
+    /// The authority opens the path itself, and reads a pipe only once.
+    fn get_state_path(&self) -> &Path {
+        let path = &self.plan.desired_state;
+        if path == STANDARD_STREAM { Path::new("/dev/stdin") } else { path }
     }
 }
 
@@ -142,15 +157,13 @@ fn create_network(args: CreateArgs) -> Result<Report> {
 }
 
 async fn run_authority(args: AuthorityArgs) -> Result<Report> {
-    let client = Client::new(args.network.build_client_config()?)?;
+    let (inputs, state_path) = (&args.inputs, args.inputs.get_state_path());
+    let client = Client::new(inputs.network.build_client_config()?)?;
     let mut authority =
-        Authority::open(client.clone(), args.plan.load_planner()?, args.get_records_path())?;
+        Authority::open(client.clone(), inputs.plan.load_planner()?, inputs.get_records_path())?;
     if args.ignore_incomplete_successors {
         authority.ignore_incomplete_successors();
     }
-    // The authority opens the path itself, and reads a pipe only once.
-    let path = &args.plan.desired_state;
-    let state_path = if path == STANDARD_STREAM { Path::new("/dev/stdin") } else { path };
     if args.once {
         authority.run_once(state_path).await?;
     } else {
@@ -174,7 +187,22 @@ async fn run_authority(args: AuthorityArgs) -> Result<Report> {
         .with_hex("authority", &schedule.get_authority()))
 }
 
-async fn preview_changes(args: AuthorityArgs) -> Result<Report> {
+async fn recover_ledger(args: AuthorityInputs) -> Result<Report> {
+    let planner = args.plan.load_planner()?;
+    // Validators show their locks and their states only to the authority's key.
+    let connection_key = Some(planner.seed.derive_signing_key());
+    let client =
+        Client::new(ClientConfig { connection_key, ..args.network.build_client_config()? })?;
+    let mut authority = Authority::open(client.clone(), planner, args.get_records_path())?;
+    let outcome = authority.recover_ledger(args.get_state_path()).await?;
+    client.close().await;
+    Ok(Report::default()
+        .with("authority_block_height", outcome.height)
+        .with("tolerated_fault_count", outcome.tolerated_fault_count)
+        .with("schedule_end_epoch", client.schedule().end_epoch()))
+}
+
+async fn preview_changes(args: AuthorityInputs) -> Result<Report> {
     let (planner, state_path) = (args.plan.load_planner()?, &args.plan.desired_state);
     // A pipe can be read only once.
     let (state_text, records_path) = (read_text(state_path)?, args.get_records_path());

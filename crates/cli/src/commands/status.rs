@@ -44,6 +44,10 @@ pub async fn run(args: Args) -> Result<Report> {
                 BTreeSet::from_iter(samples.iter().map(|(guarantee, _)| guarantee.report_hash()));
             let backlog = RepairBacklog::new(status.repair_statuses.iter().flatten());
             let rollups = client.fetch_rollups().await?;
+            // Most of the status is known even if the head is not.
+            let head = client.trust_last_known_roster().fetch_ledger_head().await.ok();
+            let (now, block_interval) =
+                (client.clock().now(), status.epoch.roster().get_block_interval());
             let fewest_holders = samples.iter().min_by_key(|(_, holder_count)| holder_count);
 
             // The median is right even while some validators lie or lag.
@@ -109,6 +113,11 @@ pub async fn run(args: Args) -> Result<Report> {
                 .with("bytes_per_slot", budget.bytes_per_slot)
                 .with("cores_without_pair", status.get_cores_without_pair())
                 .with("overloaded_cores", describe_queues(&client.fetch_core_queues(&status).await))
+                .with("ledger_height", head.map(|head| head.height))
+                .with("ledger_age_ms", head.map(|head| head.get_age(now).as_millis() as u64))
+                .with("is_ledger_halted", head.map(|head| head.is_halted(now, block_interval)))
+                .with("first_open_slot", head.map(|head| head.closed_end))
+                .with("first_retained_slot", head.map(|head| head.retained_start))
                 .with("next_rotation_slot", next_rotation_slot)
                 .with("next_rotation_time", format_slot(next_rotation_slot))
                 .with("has_schedule_ended", parameters.get_epoch_index(status.slot) >= end_epoch)

@@ -4,15 +4,22 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use coreguard_client::{
-    Client, PackageBuilder, is_program_input, is_published_file, may_have_program_input,
+    Client, FileReceipt, PackageBuilder, is_program_input, is_published_file,
+    may_have_program_input,
 };
+use coreguard_ledger::{FinalityProof, ProofError};
 use coreguard_protocol::{
-    ChainView, Package, ReceiptError, Schedule, VerifiedBundle, VerifiedGuarantee, VerifiedReceipt,
+    ChainView, Package, Receipt, ReceiptError, Schedule, VerifiedBundle, VerifiedGuarantee,
+    VerifiedReceipt,
 };
 use coreguard_runtime::{Clock, SystemClock};
 
+use super::proof::describe_proof;
 use crate::{
-    inputs::{NetworkArg, load_records, read_bytes, read_receipt},
+    inputs::{
+        NetworkArg, is_file_receipt, load_records, open_input, parse_receipt, read_bytes,
+        read_receipt_bytes,
+    },
     output::{Report, print_progress},
 };
 
@@ -20,7 +27,7 @@ use crate::{
 pub struct Args {
     #[command(flatten)]
     network: NetworkArg,
-    /// The receipt file
+    /// The receipt file, or a finality proof
     receipt: PathBuf,
     /// Also check that the package published this file. For the input of a PVM program, that needs
     /// --bundle or a connection to the validators
@@ -32,7 +39,7 @@ pub struct Args {
     /// A copy of the authority's records file, which confirms later validators without a connection
     #[arg(long, value_name = "FILE")]
     records: Option<PathBuf>,
-    /// Ask the validators for their schedule records and the package, even if the receipt needs neither
+    /// Ask the validators for their schedule records, and for the package or the proof's event
     #[arg(long)]
     online: bool,
     /// Never connect. A retired authority key could have forged a receipt whose
@@ -73,9 +80,8 @@ impl<'a> Verifier<'a> {
     }
 
     /// Returns the receipt, and whether a source other than itself names its validators.
-    async fn verify_receipt(&mut self) -> Result<(VerifiedReceipt, bool)> {
+    async fn verify_receipt(&mut self, receipt: Receipt) -> Result<(VerifiedReceipt, bool)> {
         let (args, path) = (self.args, self.args.receipt.display());
-        let receipt = read_receipt(&args.receipt)?;
         let result = match receipt.clone().verify_with_schedule(&self.schedule) {
             _ if args.online => match self.get_client()?.verify_receipt_online(receipt).await {
                 Err(coreguard_client::Error::Receipt(error)) => Err(error),
@@ -103,6 +109,69 @@ impl<'a> Verifier<'a> {
             _ => "is not a valid receipt",
         };
         Ok((result.with_context(|| format!("{path} {verdict}"))?, true))
+    }
+
+    /// Verifies the receipt of a file of several parts.
+    async fn verify_parts(&mut self) -> Result<Report> {
+        let (args, path) = (self.args, self.args.receipt.display());
+        ensure!(
+            args.bundle.is_none(),
+            "--bundle needs the receipt of one package, but {path} has several"
+        );
+        let receipt = FileReceipt::open(&args.receipt, self.schedule.network())?;
+        let (file, mut is_authority_confirmed) =
+            (args.file.as_deref().map(open_input).transpose()?, true);
+        let verify_part = async |index, part| {
+            // Lets a signal end the command.
+            tokio::task::yield_now().await;
+            let result = self.verify_receipt(part).await;
+            let (part, is_confirmed) = result.with_context(|| format!("part {index}"))?;
+            is_authority_confirmed &= is_confirmed;
+            anyhow::Ok(part)
+        };
+        receipt.verify_with(file, verify_part).await?;
+        let parameters = self.schedule.parameters();
+        let is_expired =
+            parameters.get_slot(SystemClock.now()) >= receipt.get_expiry_slot(parameters);
+        Ok(Report::from_file_receipt(parameters, &receipt)
+            .with("is_valid", true)
+            .with("is_authority_confirmed", is_authority_confirmed)
+            .with("is_expired", is_expired)
+            .with_part_hashes(&receipt))
+    }
+
+    async fn verify_proof(&mut self, proof: FinalityProof) -> Result<Report> {
+        let (args, path) = (self.args, self.args.receipt.display());
+        ensure!(
+            args.file.is_none() && args.bundle.is_none(),
+            "--file and --bundle need a receipt, but {path} is a finality proof"
+        );
+        let describe_error = || format!("{path} is not a valid finality proof");
+        let mut verified = proof.verify(&self.schedule).with_context(describe_error)?;
+        if args.offline && !verified.are_voters_confirmed {
+            print_progress("warning: only the proof's own records name its voters");
+        } else if args.online || !verified.are_voters_confirmed {
+            let (client, epoch) = (self.get_client()?, verified.header.voter_epoch);
+            client.fetch_epoch(epoch).await.with_context(|| {
+                format!("cannot confirm the voters of {path}; without a connection, pass --records or --offline")
+            })?;
+            verified = proof.verify(client.schedule()).with_context(describe_error)?;
+            ensure!(verified.are_voters_confirmed, "{path} is not confirmed by any validator");
+        }
+        if args.online {
+            // A forger chooses the anchor slot, so a deleted event is no excuse.
+            let is_confirmed = self.get_client()?.confirm_finality(&verified).await?.with_context(|| {
+                format!("the validators have deleted the events of the anchor slot of {path}; omit --online to check only its signatures")
+            })?;
+            ensure!(
+                is_confirmed,
+                "the validators do not confirm the event of {path}, so retired keys may have forged it"
+            );
+        }
+        Ok(describe_proof(&proof, &verified)
+            .with("is_event_confirmed", args.online)
+            .with("is_valid", true)
+            .with("is_authority_confirmed", verified.are_voters_confirmed))
     }
 
     /// Returns the receipt's package from `--bundle`, or else from validators if they may be asked.
@@ -137,7 +206,20 @@ pub async fn run(args: Args) -> Result<Report> {
 }
 
 async fn check_files(args: &Args, verifier: &mut Verifier<'_>) -> Result<Report> {
-    let (receipt, is_authority_confirmed) = verifier.verify_receipt().await?;
+    if is_file_receipt(&args.receipt) {
+        return verifier.verify_parts().await;
+    }
+    let contents = read_receipt_bytes(&args.receipt)?;
+    match FinalityProof::from_bytes(&contents) {
+        Err(ProofError::Magic) => {}
+        proof => {
+            let describe_error =
+                || format!("{} is not a valid finality proof", args.receipt.display());
+            return verifier.verify_proof(proof.with_context(describe_error)?).await;
+        }
+    }
+    let (receipt, is_authority_confirmed) =
+        verifier.verify_receipt(parse_receipt(&args.receipt, &contents)?).await?;
     let package = verifier.find_package(receipt.guarantee()).await?;
     if let Some(path) = &args.file
         && may_have_program_input(receipt.guarantee())

@@ -1,10 +1,22 @@
-//! Selects the core of each put.
+//! Selects the core of each package.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
-use coreguard_protocol::{CoreIndex, Public, Roster};
+use coreguard_client::PackageBuilder;
+use coreguard_protocol::{CoreIndex, Parameters, Public, Roster};
 use coreguard_refine::BuilderAuthorizer;
 use parking_lot::Mutex;
+
+/// A package, its report and the padding of its last segment have less than this beside the input.
+const MAX_OVERHEAD_LEN: usize = 16 << 10;
+
+/// What the authorized cores admit from the builder.
+pub struct Limits {
+    /// The time between two packages. Sending a ninth less than the cores admit avoids refusals.
+    pub interval: Duration,
+    /// An input that certainly fits a package on each core.
+    pub max_input_len: usize,
+}
 
 pub struct Cores {
     builder: Public,
@@ -30,6 +42,27 @@ impl Cores {
             roster.iterate_authorizers(core).all(|other| other != hash)
         });
         cores
+    }
+
+    pub fn get_limits(&self, parameters: &Parameters, roster: &Roster) -> Limits {
+        let (mut package_count, mut max_input_len) = (0, PackageBuilder::max_file_len());
+        for &core in self.list_all().difference(&self.list_unauthorized(roster)) {
+            let quota =
+                roster.get_quota(core, BuilderAuthorizer { core, builder: self.builder }.hash());
+            let quota_count = quota.packages_per_slot.map_or(u32::MAX, u32::from);
+            package_count += quota_count.min(roster.get_packages_per_slot());
+            for len in [quota.bytes_per_slot.map(u32::from), roster.get_bytes_per_slot()]
+                .into_iter()
+                .flatten()
+            {
+                // An input counts twice: in the bundle, and as exports.
+                let input_len = (len as usize).saturating_sub(MAX_OVERHEAD_LEN) / 2;
+                max_input_len = max_input_len.min(input_len.max(1));
+            }
+        }
+        // Without an authorized core, puts fail at once.
+        let interval = (parameters.slot_duration() * 9).checked_div(8 * package_count);
+        Limits { interval: interval.unwrap_or_default(), max_input_len }
     }
 
     /// Returns `required_core`, or else the core with the fewest running submissions, and its fallback

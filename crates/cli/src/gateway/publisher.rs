@@ -1,4 +1,4 @@
-//! Publishes inputs: one submission for each distinct input, on the least busy core.
+//! Submits one package on the least busy core, and waits until the ledger has certified it.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -11,41 +11,47 @@ use std::{
 
 use bytes::Bytes;
 use coreguard_client::{
-    Cause, Client, Error, EventKind, PackageBuilder, SubmitError, SubmitEvent, SubmitOptions, Work,
+    Cause, Client, Error, EventHandler, EventKind, PackageBuilder, SubmitError, SubmitEvent,
+    SubmitOptions, Work,
 };
+use coreguard_ledger::{Entry, Event};
 use coreguard_protocol::{
-    CoreIndex, Parameters, Reason, SigningKey, Slot, VerifiedReceipt, WorkPackageHash, hex::to_hex,
+    ChainView, CoreIndex, Parameters, Reason, SigningKey, Slot, VerifiedReceipt, WorkPackageHash,
+    hex::to_hex,
 };
-use coreguard_runtime::{Pool, run_blocking};
-use futures::{
-    FutureExt, TryFutureExt,
-    future::{BoxFuture, Shared, join_all},
-};
+use coreguard_recovery::Error::Expired;
+use coreguard_runtime::{Clock, Pool, run_blocking};
+use futures::future::join_all;
 use hyper::StatusCode;
 use parking_lot::Mutex;
-use tokio::{
-    sync::OwnedSemaphorePermit,
-    time::{Instant, sleep, timeout},
+use tokio::time::{Instant, sleep, timeout};
+
+use super::{
+    Failure,
+    commitment::CertifiedCommitment,
+    cores::{Cores, Limits},
+    reader::check_network_time,
 };
 
-use super::{Failure, commitment::Commitment, cores::Cores, queue::PutQueue, readiness::Readiness};
-
-/// A request outlasts its timeout by this much, so that a put that started at once reports its cause.
-const TIMEOUT_MARGIN: Duration = Duration::from_millis(500);
-
-type Submission = Shared<BoxFuture<'static, Result<Commitment, Failure>>>;
+const LEDGER_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 pub struct Publisher {
     client: Client,
     key: SigningKey,
-    timeout: Duration,
-    readiness: Arc<Readiness>,
-    queue: PutQueue,
+    pub timeout: Duration,
     cores: Cores,
-    /// Running and recently certified submissions, by their package hash on core 0 at slot 0.
-    submissions: Mutex<BTreeMap<WorkPackageHash, Submission>>,
-    /// The last package of each submission that failed although it may still be certified.
+    /// The clock that approximates the L1's time, if the chain has the strict rules.
+    l1_clock: Option<Arc<dyn Clock>>,
+    /// The last package of each submission that failed although it may still be certified, by its
+    /// hash on core 0 at slot 0.
     undecided_packages: Mutex<BTreeMap<WorkPackageHash, UndecidedPackage>>,
+}
+
+pub struct CertifiedPackage {
+    /// It names the whole file.
+    pub commitment: CertifiedCommitment,
+    /// The slots from its certification to the end of its signing window.
+    pub window: Range<Slot>,
 }
 
 struct UndecidedPackage {
@@ -86,92 +92,106 @@ impl Publisher {
         key: SigningKey,
         cores: impl IntoIterator<Item = CoreIndex>,
         timeout: Duration,
-        readiness: Arc<Readiness>,
     ) -> Self {
         let cores = Cores::new(key.public(), cores);
-        let (queue, submissions, undecided_packages) = Default::default();
-        Self { client, key, timeout, readiness, queue, cores, submissions, undecided_packages }
+        Self { client, key, timeout, cores, l1_clock: None, undecided_packages: Mutex::default() }
     }
 
-    /// Returns the commitment of `input` once its receipt has verified.
-    ///
-    /// The submission holds `permit` and outlives this call, so that a retry after a client's
-    /// timeout or an outage joins it instead of starting over.
-    pub async fn publish_input(
-        self: Arc<Self>,
-        input: Bytes,
-        permit: OwnedSemaphorePermit,
-    ) -> Result<Commitment, Failure> {
-        let builder = PackageBuilder::publish(input.clone());
+    /// Makes a put fail if the strict rules could reject its commitment at the time of `l1_clock`.
+    pub fn with_l1_clock(self, l1_clock: impl Clock + 'static) -> Self {
+        Self { l1_clock: Some(Arc::new(l1_clock)), ..self }
+    }
+
+    /// Returns what the cores admit, by the latest record that the client has.
+    pub fn get_limits(&self) -> Limits {
+        let parameters = self.client.parameters();
+        let index = parameters.get_epoch_index(self.client.get_current_slot());
+        self.cores.get_limits(parameters, self.client.schedule().get_latest_epoch(index).roster())
+    }
+
+    /// As [`Self::get_limits`], after an attempt to fetch the current record.
+    pub async fn fetch_limits(&self) -> Limits {
+        _ = self.fetch_unauthorized_cores().await;
+        self.get_limits()
+    }
+
+    /// `update_queue` gets the events of the submission, and is dropped with its receipt.
+    pub async fn publish_file(
+        &self,
+        file: Bytes,
+        update_queue: EventHandler,
+    ) -> Result<CertifiedPackage, Failure> {
+        let (input_len, builder) = (file.len() as u32, PackageBuilder::publish(file));
         let work = run_blocking(Pool::Short, || builder.build()).await;
-        let work = work.map_err(|error| Failure::new(StatusCode::BAD_REQUEST, error))?;
+        let work = work.map_err(Failure::from_bad_request)?;
         let id = work.sign(self.client.network(), 0, 0, &self.key).hash();
-        let spawn_submission = || {
-            tokio::spawn(self.clone().run_submission(id, work, input, permit))
-                .unwrap_or_else(|error| Err(Failure::new(StatusCode::INTERNAL_SERVER_ERROR, error)))
-                .boxed()
-                .shared()
-        };
-        let submission = self.submissions.lock().entry(id).or_insert_with(spawn_submission).clone();
-        tokio::select! {
-            biased;
-            result = submission => result,
-            failure = self.readiness.wait_for_outage() => Err(failure),
-            () = sleep(self.timeout + TIMEOUT_MARGIN) => Err(self.describe_queue_timeout()),
+        let receipt = self.submit_work(id, &work, update_queue).await?;
+        let (guarantee, parameters) = (receipt.guarantee(), self.client.parameters());
+        let (event_index, event) = self.wait_for_certification(guarantee.into()).await?;
+        if let Some(l1_clock) = &self.l1_clock {
+            check_network_time(Duration::from_millis(event.time_ms), l1_clock.now())?;
         }
-    }
-
-    fn describe_queue_timeout(&self) -> Failure {
-        Failure::from_outage(format_args!(
-            "no receipt within {:?}, because the put waited behind others for this gateway's uplink \
-             or for its cores' admission rate",
-            self.timeout
-        ))
-    }
-
-    async fn run_submission(
-        self: Arc<Self>,
-        id: WorkPackageHash,
-        work: Work,
-        input: Bytes,
-        _permit: OwnedSemaphorePermit,
-    ) -> Result<Commitment, Failure> {
-        let input_len = input.len() as u32;
-        let hash_input = run_blocking(Pool::Short, move || blake3::hash(&input).into());
-        let (result, input_hash) =
-            tokio::join!(self.submit_work(id, &work, input_len as usize), hash_input);
-        let receipt = result.inspect_err(|_| drop(self.submissions.lock().remove(&id)))?;
-        let guarantee = receipt.guarantee();
+        let (core, segments_root) = (guarantee.core(), guarantee.segments_root());
         tracing::info!(
             package_hash = to_hex(&guarantee.package_hash()),
-            core = guarantee.core(),
+            core,
             input_len,
-            "certified an input"
+            "certified a package"
         );
-        // Retention starts after the signing window, so until then a repeated put is owed no more.
-        let window = self.client.parameters().get_signing_window(guarantee.anchor_slot());
-        let slots = guarantee.slot()..window.end;
-        tokio::spawn(async move {
-            let window_end = self.client.wait_for_slot(window.end);
-            wait_for_end_slot(self.client.parameters(), slots, window_end).await;
-            self.submissions.lock().remove(&id);
-        });
-        Ok(Commitment { input_len, segments_root: guarantee.segments_root(), input_hash })
+        Ok(CertifiedPackage {
+            commitment: CertifiedCommitment {
+                core,
+                event_index,
+                segments_root,
+                offset: 0,
+                input_len,
+            },
+            window: event.get_slot(parameters)
+                ..parameters.get_signing_window(guarantee.anchor_slot()).end,
+        })
     }
 
-    /// Anchors `work` again whenever its package is too old to be signed. All packages of an input
-    /// have one commitment, so that need not wait for proof that the last one has expired.
+    /// It waits for at least a signing window, so that no retry in that window costs a second package.
+    async fn wait_for_certification(&self, entry: Entry) -> Result<(u64, Event), Failure> {
+        let parameters = self.client.parameters();
+        let max_wait = self.timeout.max(parameters.slot_duration() * parameters.window_slots());
+        let retry_reads = async {
+            loop {
+                match self.client.wait_for_certification(entry).await {
+                    Ok(certification) => return Ok(certification),
+                    Err(error @ Error::Recovery(Expired { .. })) => {
+                        return Err(Failure::from_outage(error));
+                    }
+                    Err(error) => tracing::warn!(%error, "cannot read the ledger; retrying"),
+                }
+                sleep(LEDGER_RETRY_DELAY).await;
+            }
+        };
+        timeout(max_wait, retry_reads).await.map_err(|_| {
+            Failure::from_outage(format_args!(
+                "the package has a receipt, but the ledger has not certified it within {max_wait:?}"
+            ))
+        })?
+    }
+
+    /// Takes the `window` of a package that has just been certified.
+    pub async fn wait_for_window_end(&self, window: Range<Slot>) {
+        let end_by_clock = self.client.wait_for_slot(window.end);
+        wait_for_end_slot(self.client.parameters(), window, end_by_clock).await;
+    }
+
+    /// Anchors `work` again whenever its package is too old to be signed. A second package of an
+    /// input is harmless, so that need not wait for proof that the last one has expired.
     ///
     /// After a failed put of the same input, it first submits that put's package again.
     async fn submit_work(
         &self,
         id: WorkPackageHash,
         work: &Work,
-        input_len: usize,
+        update_queue: EventHandler,
     ) -> Result<VerifiedReceipt, Failure> {
-        let update_queue = (timeout(self.timeout, self.queue.start_put(input_len)).await)
-            .map_err(|_| self.describe_queue_timeout())?;
-        // The wait does not count, or under a lasting load every upload would be cancelled midway.
+        // The wait in the queue does not count, or under a lasting load every upload would be cancelled
+        // midway.
         let start_time = Instant::now();
         loop {
             // The submission reports a missing record.
@@ -205,6 +225,7 @@ impl Publisher {
                     ))
                     .await;
                 }
+                let work = self.client.select_layout(work).await;
                 let package = work.sign(self.client.network(), core, anchor_slot, &self.key);
                 self.client.submit(&package, options).await
             };
@@ -309,7 +330,7 @@ fn record_package(last_package: &mut Option<SentPackage>, event: &SubmitEvent<'_
     }
 }
 
-/// A batcher takes 503 for an outage, so a conflict with the schedule gets another status.
+/// A batcher may take 503 for an outage, so a conflict with the schedule gets another status.
 fn convert_error(mut error: SubmitError, core: CoreIndex, put_timeout: Duration) -> Failure {
     // A body is one sentence, and a package that was anchored again had only the rest of the timeout.
     if let SubmitError::Timeout { timeout, last_events, .. } = &mut error {
@@ -333,87 +354,9 @@ fn convert_error(mut error: SubmitError, core: CoreIndex, put_timeout: Duration)
 
 #[cfg(test)]
 mod tests {
-    use coreguard_network::{get_transfer_time, simulation::Link};
-    use coreguard_simulation::{Cluster, ClusterConfig, get_builder_key, simulate};
-    use tokio::sync::Semaphore;
-
     use super::*;
 
     const TIMEOUT: Duration = Duration::from_secs(90);
-
-    /// Returns a publisher on cores 0 and 1, whose link has `mbit` although its `link_mbit` is 500.
-    fn create_publisher(cluster: &mut Cluster, mbit: u32) -> Arc<Publisher> {
-        let client = cluster.create_client();
-        let link = Link { mbit: mbit.into(), queue: Duration::from_millis(100), ..cluster.link };
-        cluster.network.set_link(*cluster.list_clients().end(), link);
-        let readiness = Arc::new(Readiness::new(client.clone()));
-        Arc::new(Publisher::new(client, get_builder_key(), [0, 1], TIMEOUT, readiness))
-    }
-
-    async fn put_input(publisher: &Arc<Publisher>, input: Bytes) -> Result<Commitment, Failure> {
-        let permit = Arc::new(Semaphore::new(1)).try_acquire_owned().unwrap();
-        publisher.clone().publish_input(input, permit).await
-    }
-
-    #[test]
-    fn concurrent_puts_use_most_of_a_slow_uplink() {
-        const INPUT_LEN: usize = 2_400_000;
-        const LINK_MBIT: u32 = 2;
-        simulate(ClusterConfig::new(1, 6), async |cluster| {
-            cluster.wait_for_rotation().await;
-            let (publisher, success_count) = (create_publisher(cluster, LINK_MBIT), Mutex::new(0));
-            let run_client = async |client_index: u8| {
-                for put_index in 0.. {
-                    let input = Bytes::from([client_index, put_index].repeat(INPUT_LEN / 2));
-                    loop {
-                        let start_time = Instant::now();
-                        let Err(failure) = put_input(&publisher, input.clone()).await else {
-                            break;
-                        };
-                        assert!(start_time.elapsed() < TIMEOUT + Duration::from_secs(1));
-                        assert!(failure.message.contains("uplink"), "{}", failure.message);
-                    }
-                    *success_count.lock() += 1;
-                }
-            };
-            let duration = 30 * get_transfer_time(INPUT_LEN, LINK_MBIT);
-            _ = timeout(duration, join_all((0..32).map(run_client))).await;
-            let success_count = success_count.into_inner();
-            assert!(success_count >= 20, "{success_count} puts succeeded in the time of 30");
-        });
-    }
-
-    #[test]
-    fn small_puts_do_not_wait_for_each_other_on_a_distant_link() {
-        simulate(ClusterConfig::new(1, 6), async |cluster| {
-            cluster.wait_for_rotation().await;
-            cluster.link.delay = Duration::from_millis(100);
-            let publisher = create_publisher(cluster, 500);
-            let measure_put = async |byte: u8| {
-                let start_time = Instant::now();
-                assert!(put_input(&publisher, vec![byte; 10_000].into()).await.is_ok());
-                start_time.elapsed()
-            };
-            let single_duration = measure_put(0).await;
-            let durations = join_all((1..=6).map(measure_put)).await;
-            assert!(durations.iter().all(|each| *each < single_duration * 3 / 2), "{durations:?}");
-        });
-    }
-
-    #[test]
-    fn puts_avoid_a_core_that_is_revoked() {
-        simulate(ClusterConfig { epoch_count: 2, ..ClusterConfig::new(1, 6) }, async |cluster| {
-            let publisher = create_publisher(cluster, 500);
-            let first_slot = cluster.parameters().get_epoch_start(cluster.schedule.end_epoch());
-            cluster.append_record(4, |roster| roster.authorizers[1].clear());
-            cluster.publish_schedule().await;
-            cluster.wait_for_slot(first_slot).await;
-            let puts = (0..8).map(|byte| put_input(&publisher, vec![byte].into()));
-            for result in join_all(puts).await {
-                result.map_err(|failure| failure.message).unwrap();
-            }
-        });
-    }
 
     #[test]
     fn timeout_is_one_line_with_the_whole_duration() {

@@ -1,4 +1,4 @@
-//! Starts puts in order of arrival, when the cores and the gateway's uplink have capacity.
+//! Tells when the cores and the gateway's uplink have capacity for another package.
 //!
 //! A refused put retries after a delay, so new puts would take all capacity that becomes free. And
 //! uploads that share a slow uplink would all reach their timeouts unfinished.
@@ -15,7 +15,7 @@ use coreguard_protocol::{
     messages::{Progress, Stage},
 };
 use tokio::{
-    sync::{Mutex, watch},
+    sync::watch,
     time::{Instant, timeout_at},
 };
 
@@ -29,8 +29,7 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub struct PutQueue {
-    /// The next put's ID. The oldest waiting put holds the lock, which is fair.
-    next_id: Mutex<u64>,
+    next_id: u64,
     state: watch::Sender<State>,
 }
 
@@ -59,18 +58,21 @@ struct UploadGuard {
 }
 
 impl PutQueue {
-    /// Waits until a put of `input_len` bytes may start. The handler must get its submission's events,
-    /// and be dropped when that ends.
-    pub async fn start_put(&self, input_len: usize) -> EventHandler {
-        let (mut next_id, mut changes) = (self.next_id.lock().await, self.state.subscribe());
+    /// Waits until a package of `input_len` bytes may start.
+    pub async fn wait_for_capacity(&self, input_len: usize) {
+        let mut changes = self.state.subscribe();
         loop {
             let Some(retry_time) = changes.borrow_and_update().find_retry_time(input_len) else {
-                break;
+                return;
             };
             _ = timeout_at(retry_time, changes.changed()).await;
         }
-        *next_id += 1;
-        let guard = UploadGuard { id: *next_id, state: self.state.clone() };
+    }
+
+    /// The handler must get the events of the package's submission, and be dropped when that ends.
+    pub fn start_upload(&mut self, input_len: usize) -> EventHandler {
+        self.next_id += 1;
+        let guard = UploadGuard { id: self.next_id, state: self.state.clone() };
         let stall_time = Instant::now() + STALL_TIMEOUT;
         let upload = Upload {
             input_len,

@@ -30,6 +30,18 @@ fn fetch_from_shards(workspace: &Workspace, kind: &str, package: &Value) -> Vec<
     workspace.read_file("fetched")
 }
 
+/// Returns the bundle of a transposed file as `docs/protocol.md` has it, with zeros for the package.
+fn transpose_segments(segments: &[u8], row_count: usize, package_len: usize) -> Vec<u8> {
+    let (mut bundle, cell_len) = (Vec::new(), SEGMENT_LEN / row_count);
+    for row in 0..row_count {
+        bundle.resize(bundle.len() + package_len.next_multiple_of(2), 0);
+        for segment in segments.chunks(SEGMENT_LEN) {
+            bundle.extend_from_slice(&segment[row * cell_len..][..cell_len]);
+        }
+    }
+    bundle
+}
+
 /// Checks the file, the segments and the bundle against the submitted bytes and the signed roots.
 fn assert_rebuilds(
     workspace: &Workspace,
@@ -46,7 +58,13 @@ fn assert_rebuilds(
     let bundle = fetch_from_shards(workspace, "bundle", package);
     let package_len =
         coreguard_protocol::Package::decode_from_bundle(&bundle).unwrap().encoded().len();
-    assert!(bundle[package_len..].starts_with(&[file, imports].concat()));
+    if file.len() < 1 << 20 {
+        assert!(bundle[package_len..].starts_with(&[file, imports].concat()));
+    } else {
+        let row_count = usize::from(validator_count / 3 + 1);
+        let expected = transpose_segments(&expected_segments, row_count, package_len);
+        assert!(bundle[package_len..] == expected[package_len..]);
+    }
     workspace.write_file("exports", expected_segments);
     let roots = workspace.run_json(&format!(
         "commit --validators {validator_count} --bundle fetched --exports exports"
@@ -223,14 +241,13 @@ fn bad_submissions_fail_with_their_cause_and_submit_nothing() {
     let workspace = Workspace::new();
     let _devnet = workspace.start_devnet("");
     workspace.generate_file("file", 100);
-    workspace.generate_file("large", 12_607_489);
     workspace.run_json("keygen --output other.key");
     let unknown_hash = "ab".repeat(32);
     for (arguments, expected_code, expected_message) in [
         ("--core 0 --file file --receipt missing/receipt", 1, "cannot write missing/receipt"),
         ("--core 0 --file file --receipt net", 1, "not a regular file"),
         ("--core 0 --file file --receipt net/builder.key", 1, "also an input"),
-        ("--core 0 --file large --receipt receipt", 1, "limit of 12607488 bytes"),
+        ("--core 0 --file /dev/zero --receipt receipt", 1, "limit of 12607488 bytes"),
         ("--core 2 --file file --receipt receipt", 1, "core is 2"),
         (
             "--core 0 --file file --receipt receipt --import 0x12:0",

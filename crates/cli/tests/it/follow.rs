@@ -206,3 +206,49 @@ fn expired_from_slot_is_an_error() {
     let follow = format!("follow {NETWORK} --core 0 --from-slot 1");
     workspace.assert_failure(&follow, 1, "anchor slot 1, but retention starts");
 }
+
+#[test]
+fn final_order_resumes_and_its_proof_verifies_offline() {
+    let workspace = Workspace::new();
+    let devnet = workspace.start_devnet("--slot-ms 1000");
+    let submit = |len, core| {
+        workspace.generate_file("file", len);
+        let arguments = "--key net/builder.key --file file --receipt receipt";
+        workspace.run_json(&format!("submit {NETWORK} {arguments} --core {core}"))
+    };
+    let follow = format!("follow {NETWORK} --cursor cursor --json --core 0,1");
+    let mut line = Value::Null;
+    for (len, core) in [(1, 1), (2, 0)] {
+        let package = submit(len, core);
+        let mut process = workspace.spawn_command(&format!("{follow} --final"));
+        let mut lines = BufReader::new(process.0.stdout.take().unwrap()).lines();
+        line = serde_json::from_str(&lines.next().unwrap().unwrap()).unwrap();
+        assert_eq!(line["package_hash"], package["package_hash"]);
+        assert!(process.stop(Signal::TERM) && lines.next().is_none());
+    }
+    workspace.assert_failure(&follow, 1, "not a follower's cursor");
+
+    let package = submit(3, 0);
+    let proof = workspace.run_json(&format!("proof {NETWORK} --receipt receipt --output proof"));
+    assert_eq!(proof["report_hash"], package["report_hash"]);
+    assert!(proof["height"].as_u64() > line["height"].as_u64() && line["index"] == 0);
+    assert!(proof["certification_len"].as_u64().unwrap() <= 1_500);
+    let status = workspace.run_json(&format!("status {NETWORK}"));
+    assert!(status["ledger_height"].as_u64() >= proof["height"].as_u64());
+
+    let verified = workspace.run_json(&format!("verify {NETWORK} proof --online"));
+    assert_eq!(verified["is_event_confirmed"], true);
+
+    assert!(devnet.stop(Signal::TERM));
+    let verified = workspace.run_json(&format!("verify {NETWORK} proof"));
+    assert_eq!(verified["is_event_confirmed"], false);
+    for field in ["package_hash", "height", "index"] {
+        assert_eq!(verified[field], proof[field]);
+    }
+    assert_eq!(verified["is_authority_confirmed"], true);
+    workspace.assert_failure(&format!("verify {NETWORK} proof --file file"), 1, "need a receipt");
+    let mut contents = workspace.read_file("proof");
+    contents[50] ^= 1;
+    workspace.write_file("proof", contents);
+    workspace.assert_failure(&format!("verify {NETWORK} proof"), 1, "not a valid finality proof");
+}

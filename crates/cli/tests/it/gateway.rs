@@ -2,75 +2,28 @@
 
 use std::{
     io::Write,
-    net::{SocketAddr, TcpStream},
     sync::atomic::{AtomicUsize, Ordering::Relaxed},
     thread,
 };
 
-use coreguard_client::compute_file_root;
 use coreguard_protocol::{ChainView, Network, Schedule};
-use rustix::process::{Signal, kill_process};
+use rustix::process::{Resource, Rlimit, Signal, getrlimit, kill_process, setrlimit};
 use serde_json::Value;
 
 use crate::{
-    harness::{Process, Workspace, wait_until},
-    http::{Response, get_metric, get_path, read_response, start_request},
+    gateway_client::{
+        GATEWAY, Gateway, MAX_INPUT_LEN, WRITER, create_content_commitment, field, flip_bit,
+        replace_field,
+    },
+    harness::{Workspace, wait_until},
+    http::{get_metric, get_path, read_response, start_request},
 };
 
-const GATEWAY: &str = "gateway --network net/network.json";
-const WRITER: &str = "--key net/builder.key --core 0,1";
-const MAX_INPUT_LEN: usize = 12_607_488;
-/// The offsets of a commitment's fields.
+/// The offsets of the fields of a commitment of version 0.
 const NETWORK_OFFSET: usize = 3;
 const LEN_OFFSET: usize = 7;
 const ROOT_OFFSET: usize = 11;
 const HASH_OFFSET: usize = 43;
-
-struct Gateway {
-    process: Process,
-    address: SocketAddr,
-}
-
-impl Gateway {
-    fn start(workspace: &Workspace, options: &str) -> Self {
-        let (process, line) =
-            workspace.start_service(&format!("{GATEWAY} --listen 127.0.0.1:0 {options}"));
-        Self { process, address: line.trim().split_once("http://").unwrap().1.parse().unwrap() }
-    }
-
-    fn start_put(&self, input_len: usize) -> TcpStream {
-        start_request(self.address, "POST /put", &format!("Content-Length: {input_len}\r\n"))
-    }
-
-    fn send_put(&self, input: &[u8]) -> Response {
-        let mut stream = self.start_put(input.len());
-        stream.write_all(input).unwrap();
-        read_response(stream)
-    }
-
-    fn put_input(&self, input: &[u8]) -> Vec<u8> {
-        let response = self.send_put(input);
-        response.assert_status(200, "");
-        response.body
-    }
-
-    fn send_get(&self, commitment: &[u8]) -> Response {
-        get_path(self.address, &format!("/get/0x{}", hex::encode(commitment)))
-    }
-
-    #[track_caller]
-    fn assert_input(&self, commitment: &[u8], expected: &[u8]) {
-        let response = self.send_get(commitment);
-        assert_eq!(response.status, 200, "{}", response.to_text());
-        assert!(response.body == expected, "the input of {} bytes differs", expected.len());
-    }
-}
-
-fn flip_bit(commitment: &[u8], index: usize) -> Vec<u8> {
-    let mut changed = commitment.to_vec();
-    changed[index] ^= 0x40;
-    changed
-}
 
 fn count_packages(workspace: &Workspace, core: u16) -> usize {
     let listing = workspace.run_json(&format!("list --network net/network.json --core {core}"));
@@ -94,16 +47,114 @@ fn signal_two_assurers(workspace: &Workspace, signal: Signal) {
 }
 
 #[test]
-fn any_gateway_reads_an_input_and_only_absent_ones_are_not_found() {
+fn every_gateway_gives_the_input_or_a_final_refusal_or_no_verdict() {
+    let workspace = Workspace::new();
+    let _devnet = workspace.start_devnet("--slot-ms 1000");
+    let writer = Gateway::start(&workspace, "--key net/builder.key --core 0");
+    let reader = Gateway::start(&workspace, "");
+    let inputs = [vec![7], workspace.generate_file("input", MAX_INPUT_LEN), vec![7, 0]];
+    let commitments = inputs.each_ref().map(|input| writer.put_input(input));
+    workspace.kill_validators([0]);
+    for (commitment, input) in commitments.iter().zip(&inputs) {
+        assert_eq!((commitment.len(), &commitment[..3]), (65, &[1, 0x4a, 1][..]));
+        reader.assert_input(commitment, input);
+    }
+
+    let commitment = &commitments[0];
+    let send_get =
+        |offset, value: &[u8]| reader.send_get(&replace_field(commitment, offset, value));
+    for index in field::NETWORK..commitment.len() {
+        reader.send_get(&flip_bit(commitment, index)).assert_status(418, "checksum");
+    }
+    let response = reader.send_get(&commitment[..64]);
+    let body: Value = serde_json::from_slice(&response.body).unwrap();
+    assert!(response.status == 418 && body["StatusCode"] == 3 && body["Msg"].is_string(), "{body}");
+    send_get(field::ROOT, &[0; 4]).assert_status(418, "certified no package");
+    send_get(field::EVENT_INDEX, &[1]).assert_status(418, "certified no package");
+    send_get(field::CORE, &[2]).assert_status(418, "must be below 2");
+    send_get(field::LEN, &[0]).assert_status(418, "input length is 0");
+    send_get(field::OFFSET, &[0xff; 4]).assert_status(418, "input length");
+    send_get(field::OFFSET, &4_104u32.to_le_bytes())
+        .assert_status(418, "beyond the package's 1 segments");
+    // A node with the wrong network file, or with an old release, must not skip the chain's batches.
+    send_get(field::NETWORK, &[0; 4]).assert_status(400, "--network");
+    send_get(2, &[2]).assert_status(400, "must start with");
+
+    // Both name the core's next event, and only one of them will match it.
+    let early = [&commitments[0], &commitments[1]]
+        .map(|each| replace_field(each, field::EVENT_INDEX, &[3]));
+    thread::scope(|scope| {
+        for commitment in
+            [&early[0], &early[1], &replace_field(commitment, field::EVENT_INDEX, &[0xff; 8])]
+        {
+            let (reader, commitment) = (&reader, commitment.clone());
+            scope.spawn(move || {
+                reader.send_get(&commitment).assert_status(503, "has only 3 so far")
+            });
+        }
+    });
+    assert_eq!(
+        Gateway::start(&workspace, "--key net/builder.key --core 0").put_input(&inputs[0]),
+        early[0]
+    );
+    reader.assert_input(&early[0], &inputs[0]);
+    reader.send_get(&early[1]).assert_status(418, "certified no package");
+}
+
+#[test]
+fn get_returns_one_range() {
+    const LEN: usize = 20_000;
+    let workspace = Workspace::new();
+    let _devnet = workspace.start_devnet("--slot-ms 1000");
+    let (gateway, file) =
+        (Gateway::start(&workspace, WRITER), workspace.generate_file("file", LEN + 5_000));
+    let whole = gateway.put_input(&file);
+    let fields = [5_000, LEN as u32].map(u32::to_le_bytes).concat();
+    for (commitment, input) in [
+        (replace_field(&whole, field::OFFSET, &fields), &file[5_000..]),
+        (create_content_commitment(&whole, &file), &file[..]),
+    ] {
+        let (target, len) = (format!("GET /get/0x{}", hex::encode(commitment)), input.len());
+        let send_get = |value: &str| {
+            read_response(start_request(gateway.address, &target, &format!("Range: {value}\r\n")))
+        };
+        for (value, expected) in [
+            ("bytes=0-0", 0..1),
+            ("bytes=3207-3208", 3_207..3_209),
+            ("bytes=4104-12311", 4_104..12_312),
+            ("bytes=19999-", 19_999..len),
+            ("bytes=-7", len - 7..len),
+            ("bytes=-99999", 0..len),
+            ("bytes=10-99999", 10..len),
+        ] {
+            let response = send_get(value);
+            let header =
+                format!("content-range: bytes {}-{}/{len}\r\n", expected.start, expected.end - 1);
+            assert!(
+                response.status == 206 && response.header.contains(&header),
+                "{}",
+                response.header
+            );
+            assert!(response.body == input[expected], "{value}");
+        }
+        for value in ["bytes=0-1,5-6", "bytes=9-3", "items=0-1", "bytes=0-1\r\nIf-Range: \"tag\""] {
+            let response = send_get(value);
+            assert!(response.status == 200 && response.body == input, "{value}");
+        }
+        let response = send_get(&format!("bytes={len}-"));
+        assert!(response.status == 416 && response.header.contains(&format!("bytes */{len}")));
+    }
+}
+
+#[test]
+fn commitment_of_version_0_resolves_and_only_absent_ones_are_not_found() {
     let workspace = Workspace::new();
     let _devnet = workspace.start_devnet("--slot-ms 1000");
     let (writer, reader) = (Gateway::start(&workspace, WRITER), Gateway::start(&workspace, ""));
     // The first two have one segments root.
     let inputs = [vec![7], vec![7, 0], workspace.generate_file("input", MAX_INPUT_LEN)];
-    let commitments = inputs.each_ref().map(|input| writer.put_input(input));
-    assert!(commitments.iter().all(|commitment| commitment.len() == 75 && commitment[0] == 1));
-    assert_eq!(commitments[2][HASH_OFFSET..], *blake3::hash(&inputs[2]).as_bytes());
-    assert_eq!(Gateway::start(&workspace, WRITER).put_input(&inputs[0]), commitments[0]);
+    let commitments =
+        inputs.each_ref().map(|input| create_content_commitment(&writer.put_input(input), input));
     drop(writer);
     workspace.kill_validators([0]);
     for (commitment, input) in commitments.iter().zip(&inputs) {
@@ -138,7 +189,8 @@ fn an_outage_gives_503_and_never_404() {
     let workspace = Workspace::new();
     let _devnet = workspace.start_devnet("--slot-ms 1000");
     let gateway = Gateway::start(&workspace, WRITER);
-    let commitment = gateway.put_input(b"batch");
+    let certified = gateway.put_input(b"batch");
+    let commitment = create_content_commitment(&certified, b"batch");
     get_path(gateway.address, "/ready").assert_status(200, "ready");
     // Validators that have just started give another reason for 503, until they have synced.
     wait_until(|| gateway.send_get(&flip_bit(&commitment, ROOT_OFFSET)).status == 404);
@@ -146,7 +198,11 @@ fn an_outage_gives_503_and_never_404() {
     // The other three suffice for a read, but not for a denial.
     workspace.kill_validators(0..3);
     gateway.assert_input(&commitment, b"batch");
+    Gateway::start(&workspace, "").assert_input(&certified, b"batch");
     thread::scope(|scope| {
+        let unknown = replace_field(&certified, field::EVENT_INDEX, &[1]);
+        let gateway = &gateway;
+        scope.spawn(move || gateway.send_get(&unknown).assert_status(503, "so far"));
         scope.spawn(|| gateway.send_put(b"other batch").assert_status(503, "the quorum is 5"));
         gateway.send_get(&flip_bit(&commitment, ROOT_OFFSET)).assert_status(503, "may exist");
     });
@@ -154,7 +210,10 @@ fn an_outage_gives_503_and_never_404() {
     get_path(gateway.address, "/health").assert_status(200, "ok");
 
     workspace.kill_validators(3..6);
-    gateway.send_get(&commitment).assert_status(503, "");
+    thread::scope(|scope| {
+        scope.spawn(|| gateway.send_get(&certified).assert_status(503, ""));
+        gateway.send_get(&commitment).assert_status(503, "");
+    });
 }
 
 #[test]
@@ -163,13 +222,8 @@ fn guaranteed_input_is_served_only_once_it_is_certified() {
     let _devnet = workspace.start_devnet("--slot-ms 1000 --rotation-slots 600");
     let writer = Gateway::start(&workspace, "--key net/builder.key --core 0");
     let (reader, input) = (Gateway::start(&workspace, ""), b"batch");
-    let root = compute_file_root(input).unwrap().0;
-    let commitment = [
-        &writer.put_input(b"other")[..ROOT_OFFSET],
-        root.as_slice(),
-        blake3::hash(input).as_bytes(),
-    ]
-    .concat();
+    let commitment = create_content_commitment(&writer.put_input(b"other"), input);
+    let root = &commitment[ROOT_OFFSET..HASH_OFFSET];
     let fetch = format!(
         "fetch file --network net/network.json --segments-root {} --output copy",
         hex::encode(root)
@@ -189,18 +243,32 @@ fn guaranteed_input_is_served_only_once_it_is_certified() {
 }
 
 #[test]
-fn puts_spread_over_the_cores_and_a_retry_joins_its_submission() {
+fn waiting_puts_share_packages_and_a_retry_joins_its_put() {
     let workspace = Workspace::new();
-    let _devnet = workspace.start_devnet("--slot-ms 1000");
+    let _devnet = workspace.start_devnet("--slot-ms 3000 --packages-per-slot 2");
     let gateway = &Gateway::start(&workspace, WRITER);
-    let commitments = thread::scope(|scope| {
-        let threads =
-            [1, 1, 1, 2, 3, 4].map(|byte| scope.spawn(move || gateway.put_input(&[byte])));
-        threads.map(|thread| thread.join().unwrap())
-    });
-    assert_eq!(commitments[..3], [(); 3].map(|()| gateway.put_input(&[1])));
+    let limit = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: limit, maximum: limit }).unwrap();
+    // Each input is put twice.
+    let inputs = Vec::from_iter((0..1_200u16).map(|index| (index / 2).to_le_bytes().repeat(500)));
+    let send_input = |input: &Vec<u8>| {
+        let mut stream = gateway.start_put(input.len());
+        stream.write_all(input).unwrap();
+        stream
+    };
+    let streams = Vec::from_iter(inputs.iter().map(send_input));
+    let responses = Vec::from_iter(streams.into_iter().map(read_response));
+    for (pair, input) in responses.chunks(2).zip(inputs.iter().step_by(2)) {
+        pair[0].assert_status(200, "");
+        assert_eq!(pair[0].body, pair[1].body);
+        if input[0] % 16 == 0 {
+            gateway.assert_input(&pair[0].body, input);
+        }
+    }
+    assert_eq!(gateway.put_input(&inputs[0]), responses[0].body);
+    gateway.put_input(b"later");
     let package_counts = [0, 1].map(|core| count_packages(&workspace, core));
-    assert!(package_counts.iter().sum::<usize>() == 4 && !package_counts.contains(&0));
+    assert!(package_counts.iter().all(|count| (1..20).contains(count)), "{package_counts:?}");
 }
 
 #[test]
@@ -223,16 +291,24 @@ fn later_puts_do_not_starve_one_that_was_rate_limited() {
 }
 
 #[test]
-fn an_expired_input_is_not_found_until_it_is_put_again() {
+fn expired_input_is_not_found_and_never_invalid() {
     let workspace = Workspace::new();
     let options = "--slot-ms 1000 --rotation-slots 2 --epoch-slots 4 --retention-slots 4";
     let _devnet = workspace.start_devnet(options);
-    let gateway = Gateway::start(&workspace, WRITER);
+    let gateway = Gateway::start(&workspace, "--key net/builder.key --core 0");
     let commitment = gateway.put_input(b"batch");
+    let content = create_content_commitment(&commitment, b"batch");
     gateway.assert_input(&commitment, b"batch");
-    wait_until(|| gateway.send_get(&commitment).status == 404);
-    assert_eq!(gateway.put_input(b"batch"), commitment);
-    gateway.assert_input(&commitment, b"batch");
+    wait_until(|| {
+        let status = gateway.send_get(&commitment).status;
+        assert!([200, 404, 503].contains(&status), "{status}");
+        status == 404
+    });
+    wait_until(|| gateway.send_get(&content).status == 404);
+    let renewed = gateway.put_input(b"batch");
+    gateway.assert_input(&renewed, b"batch");
+    gateway.assert_input(&content, b"batch");
+    gateway.send_get(&commitment).assert_status(404, "retention");
 }
 
 #[test]

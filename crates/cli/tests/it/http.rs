@@ -7,6 +7,7 @@ use std::{
 
 pub struct Response {
     pub status: u16,
+    pub header: String,
     pub body: Vec<u8>,
 }
 
@@ -36,7 +37,8 @@ pub fn read_response(mut stream: TcpStream) -> Response {
     stream.read_to_end(&mut bytes).unwrap();
     let header_len = bytes.windows(4).position(|window| window == b"\r\n\r\n").unwrap() + 4;
     let status = str::from_utf8(&bytes[9..12]).unwrap().parse().unwrap();
-    Response { status, body: bytes.split_off(header_len) }
+    let body = bytes.split_off(header_len);
+    Response { status, header: String::from_utf8(bytes).unwrap(), body }
 }
 
 pub fn get_path(address: SocketAddr, path: &str) -> Response {

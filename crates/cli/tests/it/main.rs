@@ -4,11 +4,15 @@
 mod addresses;
 mod compatibility;
 mod devnet;
+mod evm;
+mod files;
 mod follow;
 mod gateway;
+mod gateway_client;
 mod harness;
 mod http;
 mod list;
+mod nitro;
 mod offline;
 mod operator;
 mod outcomes;

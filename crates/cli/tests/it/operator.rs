@@ -11,7 +11,10 @@ use std::{
     sync::{Arc, Mutex},
 };
 
-use coreguard_protocol::{ChainView, Network, RecordList, Schedule, ScheduleRecord, Seed};
+use coreguard_protocol::{
+    ChainView, Network, RecordList, Schedule, ScheduleRecord, Seed, hex::to_hex,
+};
+use coreguard_runtime::{Clock, SystemClock};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
@@ -209,14 +212,25 @@ fn schedule_that_every_validator_has_lost_is_restored_from_the_records_file() {
     let peer = workspace.run_json(&format!("show-key --key 6.key --address {}", addresses[6]));
     let peer = get_text(&peer, "peer");
     for (index, address) in addresses.iter().enumerate().skip(6) {
-        let lines =
-            format!("listen_address = '{address}'\n[settings]\nbootstrap_peers = ['{peer}']");
+        let predecessor = schedule.network().first_record().roster.validators[index - 6].ed25519;
+        let lines = format!(
+            "listen_address = '{address}'\n[settings]\nbootstrap_peers = ['{peer}']\n\
+             lost_predecessor = '{}'",
+            to_hex(&predecessor)
+        );
         workspace.write_file(&format!("{index}.toml"), format_config(index) + &lines);
     }
     workspace.assert_failure("node --config 6.toml --records other.json", 1, "records file");
-    let _first = workspace.spawn_command("node --config 6.toml --records records");
-    let _others = [7, 8, 9, 10, 11]
-        .map(|index| workspace.spawn_command(&format!("node --config {index}.toml")));
+    // The validators start after all takeovers, so they would otherwise ask their predecessors for a head.
+    let parameters = schedule.parameters();
+    let takeover_slot = parameters.get_epoch_start(schedule.get_last_record().first_epoch);
+    wait_until(|| parameters.get_slot(SystemClock.now()) > takeover_slot);
+    // Without a ledger, only more than a third of the validators prove a record.
+    let _first = [6, 7, 8].map(|index| {
+        workspace.spawn_command(&format!("node --config {index}.toml --records records"))
+    });
+    let _others =
+        [9, 10, 11].map(|index| workspace.spawn_command(&format!("node --config {index}.toml")));
     let status =
         format!("status --network network.json --samples 0 --bootstrap-peer {peer} --json");
     wait_until(|| {

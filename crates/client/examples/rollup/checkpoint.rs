@@ -3,9 +3,10 @@
 use std::{fs, io};
 
 use anyhow::{Context, Result, ensure};
-use coreguard_client::{Client, files};
+use coreguard_client::{Client, Cursor, LedgerCursor, PackageFilter, files};
+use coreguard_coding::hash_many;
 use coreguard_protocol::{
-    CoreIndex, NetworkId, Public, SEGMENT_LEN, SegmentTreeRoot, VerifiedGuarantee,
+    CoreIndex, Hash, NetworkId, Public, SEGMENT_LEN, SegmentTreeRoot, Slot, WorkPackageHash,
     codec::Encode,
     hex::{Hex, to_hex},
 };
@@ -16,7 +17,22 @@ use super::{Args, state::State};
 
 const FILE_NAME: &str = "checkpoint.json";
 
-/// The ledger after its last certified block.
+/// An audited block.
+#[serde_as]
+#[derive(Serialize, Deserialize)]
+pub struct Block {
+    /// The hash of the segments that it imports.
+    #[serde_as(as = "Hex")]
+    pub parent_hash: Hash,
+    #[serde_as(as = "Hex")]
+    pub state: State,
+    #[serde_as(as = "Hex")]
+    pub state_root: SegmentTreeRoot,
+    #[serde_as(as = "Hex")]
+    pub package_hash: WorkPackageHash,
+}
+
+/// The rollup after its last final block.
 #[serde_as]
 #[derive(Serialize, Deserialize)]
 pub struct Checkpoint {
@@ -28,8 +44,11 @@ pub struct Checkpoint {
     /// The segments root of `state`, or `None` at genesis.
     #[serde_as(as = "Option<Hex>")]
     pub state_root: Option<SegmentTreeRoot>,
-    /// A follower's position.
+    /// The position in the final order.
     pub cursor: Option<String>,
+    /// The blocks of later heights before that position, in the final order.
+    #[serde(default)]
+    pub pending: Vec<Block>,
 }
 
 impl Checkpoint {
@@ -38,7 +57,8 @@ impl Checkpoint {
         let (network_id, core, issuer) = (client.network().id(), args.core, *issuer.as_ref());
         let checkpoint = match fs::read(args.directory.join(FILE_NAME)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
-                Self { network_id, core, state: State::new(issuer), state_root: None, cursor: None }
+                let (state, pending) = (State::new(issuer), Vec::new());
+                Self { network_id, core, state, state_root: None, cursor: None, pending }
             }
             result => serde_json::from_slice(&result?).context("checkpoint.json is invalid")?,
         };
@@ -55,16 +75,37 @@ impl Checkpoint {
         Ok(files::replace_file(&path, &serde_json::to_vec_pretty(self)?)?)
     }
 
-    /// Moves to `state`, which the package of `guarantee` exported, and prints that block.
-    pub fn append_block(&mut self, guarantee: &VerifiedGuarantee, state: State) {
+    pub fn get_cursor(&self, args: &Args, client: &Client) -> Result<LedgerCursor> {
+        let filter =
+            PackageFilter { cores: [self.core].into(), builder: Some(self.state.issuer.into()) };
+        // From the oldest retained slot, a losing child of the genesis state could be the first.
+        let create_cursor = |slot: Slot| {
+            LedgerCursor::new(client.network(), filter, slot.max(args.first_slot.get()))
+        };
+        let Some(text) = &self.cursor else { return Ok(create_cursor(0)) };
+        Ok(match text.parse::<Cursor>() {
+            // Release 0.3.0 followed the order of anchor slots.
+            Ok(cursor) => create_cursor(cursor.get_first_open_slot()),
+            Err(_) => text.parse()?,
+        })
+    }
+
+    /// Moves to the first pending child of `state` and prints it. Returns whether there was one.
+    pub fn apply_first_child(&mut self) -> bool {
+        let (hash, height) = (hash_many(&[&encode_segments(&self.state)])[0], self.state.height);
+        let Some(index) = self.pending.iter().position(|block| block.parent_hash == hash) else {
+            return false;
+        };
+        let Block { state, state_root, package_hash, .. } = self.pending.remove(index);
         println!(
-            "block {}: package {}, state {}, {} accounts",
-            self.state.height,
-            to_hex(&guarantee.package_hash()),
-            to_hex(&guarantee.segments_root()),
+            "block {height}: package {}, state {}, {} accounts",
+            to_hex(&package_hash),
+            to_hex(&state_root),
             state.accounts.len(),
         );
-        (self.state, self.state_root) = (state, Some(guarantee.segments_root()));
+        self.pending.retain(|block| block.state.height > state.height);
+        (self.state, self.state_root) = (state, Some(state_root));
+        true
     }
 }
 

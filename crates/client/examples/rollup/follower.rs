@@ -1,98 +1,121 @@
-//! Rebuilds the ledger from the validators. It audits each block, so it trusts no guarantor.
+//! Rebuilds the rollup from the network's final order, in which the first child of a parent wins.
+//!
+//! It audits each block, so it trusts no guarantor. A block is the pair of the state that it imports
+//! and the state that it exports, so several packages of one block count once.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::sync::Arc;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail};
 use bytes::Bytes;
-use coreguard_client::{Client, Cursor, Error, PackageFilter, Source};
+use coreguard_client::{Client, Error, LedgerFollower, Source};
 use coreguard_coding::hash_many;
 use coreguard_protocol::{
-    Hash, Public, VerifiedBundle, VerifiedGuarantee,
+    Hash, VerifiedBundle, VerifiedGuarantee,
     codec::{self, Decode},
 };
 use coreguard_refine::{BuiltinRefiner, ReportError};
 
 use super::{
     Args, LEDGER_PROGRAM,
-    checkpoint::{Checkpoint, encode_segments},
+    checkpoint::{Block, Checkpoint},
     state::State,
 };
 
-/// Applies the blocks of `sequencer` until there are `args.block_count`.
-pub async fn run_follower(args: &Args, client: &Client, sequencer: Public) -> Result<State> {
-    let mut checkpoint = Checkpoint::load(args, client, sequencer)?;
-    let filter = PackageFilter { cores: [args.core].into(), builder: Some(sequencer) };
-    let mut follower = client.follow(match &checkpoint.cursor {
-        Some(text) => text.parse()?,
-        None => Cursor::new(client.network(), filter, 0),
-    })?;
-    let code_hash = hash_many(&[LEDGER_PROGRAM])[0];
-    // Unaudited reports, sorted by the height that they output. Guarantors can invent any of them,
-    // so a height may have several.
-    let mut pending = VecDeque::<(u64, VerifiedGuarantee)>::new();
-    while checkpoint.state.height < args.block_count {
-        let (next_height, open_slot) =
-            (checkpoint.state.height + 1, follower.cursor().get_first_open_slot());
-        if let Some((_, guarantee)) = pending.pop_front_if(|(height, _)| *height == next_height) {
-            if let Some((bundle, exports)) = fetch_block(client, &guarantee).await? {
-                let state = decode_state(&bundle, &exports, &checkpoint.state)?;
-                checkpoint.append_block(&guarantee, state);
-                pending.retain(|(height, _)| *height > next_height);
-            }
-        } else if let Some((_, guarantee)) =
-            pending.pop_front_if(|(_, guarantee)| guarantee.anchor_slot() < open_slot)
-        {
-            // The sequencer anchors no block before its parent.
-            ensure!(
-                matches!(fetch_block(client, &guarantee).await, Ok(None)),
-                "block {} has expired or was never certified; copy checkpoint.json from a current follower to --dir",
-                checkpoint.state.height
-            );
-        } else if let Some(guarantee) = follower.advance_cursor().await?
-            && let Some(height) = get_height(&guarantee, code_hash)
-            && height >= next_height
-        {
-            let index = pending.partition_point(|(other, _)| *other <= height);
-            pending.insert(index, (height, guarantee));
-        }
-        // `pending` is not saved, so a restart must list its blocks again.
-        if pending.is_empty() {
-            checkpoint.cursor = Some(follower.cursor().to_string());
-        }
-        checkpoint.save(args)?;
-    }
-    Ok(checkpoint.state)
+/// The rollup as far as the final order determines it.
+pub struct Chain<'a> {
+    args: &'a Args,
+    client: &'a Client,
+    follower: LedgerFollower,
+    pub checkpoint: Checkpoint,
 }
 
-/// Returns `None` unless the package is one successful run of the program `code_hash`.
-fn get_height(guarantee: &VerifiedGuarantee, code_hash: Hash) -> Option<u64> {
+impl<'a> Chain<'a> {
+    /// Fails if a new `checkpoint` can no longer find the first block, before a sequencer makes another.
+    pub async fn open(args: &'a Args, client: &'a Client, checkpoint: Checkpoint) -> Result<Self> {
+        let follower = client.follow_ledger(checkpoint.get_cursor(args, client)?)?;
+        let mut chain = Self { args, client, follower, checkpoint };
+        if chain.checkpoint.cursor.is_none() {
+            chain.advance_cursor().await?;
+        }
+        Ok(chain)
+    }
+
+    /// Waits until the final order has a child of the present state, and moves to the first one.
+    pub async fn apply_next_block(&mut self) -> Result<()> {
+        while !self.checkpoint.apply_first_child() {
+            self.checkpoint.save(self.args)?;
+            self.advance_cursor().await?;
+        }
+        self.checkpoint.save(self.args)
+    }
+
+    async fn advance_cursor(&mut self) -> Result<()> {
+        match self.follower.advance_cursor().await {
+            Ok(Some(package)) => {
+                let block = self.fetch_block(&package.guarantee).await?;
+                self.checkpoint.pending.extend(block);
+            }
+            Ok(None) => {}
+            Err(Error::ExpiredLedgerCursor { .. }) => bail!(
+                "block {} may have expired; copy checkpoint.json from a current follower to --dir, or \
+                 start a new rollup with an empty --dir and --from-slot {}",
+                self.checkpoint.state.height,
+                self.client.get_current_slot()
+            ),
+            Err(error) => return Err(error.into()),
+        }
+        self.checkpoint.cursor = Some(self.follower.cursor().to_string());
+        Ok(())
+    }
+
+    /// Returns `None` if the package is no block, has a height that is decided, or has a false report.
+    /// It fails only after the package has expired.
+    async fn fetch_block(&self, guarantee: &VerifiedGuarantee) -> Result<Option<Block>> {
+        let (client, state) = (self.client, &self.checkpoint.state);
+        if get_height(guarantee).is_none_or(|height| height <= state.height) {
+            return Ok(None);
+        }
+        let (bundle, exports) = loop {
+            let slot = client.get_current_slot();
+            match audit_block(client, guarantee).await {
+                Ok(block) => break block,
+                Err(error) if is_false_block(&error) => {
+                    eprintln!("skipping a false report: {error}");
+                    return Ok(None);
+                }
+                Err(error) if client.is_expired(guarantee) => return Err(error.into()),
+                Err(error) => eprintln!("retrying: {error}"),
+            }
+            client.wait_for_slot(slot + 1).await;
+        };
+        let child =
+            State::decode(&mut &exports[..]).ok().filter(|child| child.issuer == state.issuer);
+        Ok(child.map(|state| Block {
+            parent_hash: hash_many(&[bundle.imports().as_flattened()])[0],
+            state,
+            state_root: guarantee.segments_root(),
+            package_hash: guarantee.package_hash(),
+        }))
+    }
+}
+
+/// Applies blocks until there are `args.block_count`.
+pub async fn run_follower(args: &Args, mut chain: Chain<'_>) -> Result<State> {
+    while chain.checkpoint.state.height < args.block_count {
+        chain.apply_next_block().await?;
+    }
+    Ok(chain.checkpoint.state)
+}
+
+/// Returns `None` unless the package is one successful run of the rollup's program that imports by
+/// root. An audit can refute the root of a package hash only until that package expires.
+fn get_height(guarantee: &VerifiedGuarantee) -> Option<u64> {
+    let code_hash: Hash = hash_many(&[LEDGER_PROGRAM])[0];
     match &guarantee.report().results[..] {
-        [digest] if digest.code_hash.0 == code_hash => {
+        [digest] if digest.code_hash.0 == code_hash && guarantee.report().sr_lookup.is_empty() => {
             codec::decode(digest.result.as_ref().ok()?).ok()
         }
         _ => None,
-    }
-}
-
-/// Returns the bundle and the exports of a block, or `None` if its report is false. It fails only
-/// after the block has expired.
-async fn fetch_block(
-    client: &Client,
-    guarantee: &VerifiedGuarantee,
-) -> Result<Option<(VerifiedBundle, Bytes)>, Error> {
-    loop {
-        let slot = client.get_current_slot();
-        let is_expired = guarantee.is_expired(client.parameters(), slot);
-        match audit_block(client, guarantee).await {
-            Ok(block) => return Ok(Some(block)),
-            Err(error) if is_false_block(&error) => {
-                eprintln!("skipping a false report: {error}");
-                return Ok(None);
-            }
-            Err(error) if is_expired => return Err(error),
-            Err(error) => eprintln!("retrying: {error}"),
-        }
-        client.wait_for_slot(slot + 1).await;
     }
 }
 
@@ -100,17 +123,6 @@ async fn fetch_block(
 fn is_false_block(error: &Error) -> bool {
     error.is_guarantor_fault()
         || matches!(error, Error::Report(ReportError::Refine(failure)) if failure.is_unknown_program())
-}
-
-/// Returns the state after a block, which must have imported `parent`.
-fn decode_state(bundle: &VerifiedBundle, exports: &[u8], parent: &State) -> Result<State> {
-    let state = State::decode(&mut &exports[..])?;
-    ensure!(
-        bundle.imports().as_flattened() == encode_segments(parent) && state.issuer == parent.issuer,
-        "the sequencer has forked the ledger: block {} has another parent",
-        parent.height
-    );
-    Ok(state)
 }
 
 async fn audit_block(

@@ -16,14 +16,19 @@ pub mod sequencer;
 #[path = "../../../../programs/ledger/src/state.rs"]
 pub mod state;
 
-use std::{fs, path::PathBuf};
+use std::{fs, num::NonZero, path::PathBuf};
 
 use anyhow::{Context, Result};
 use clap::Parser;
 use coreguard_client::{Client, ClientConfig};
-use coreguard_protocol::{CoreIndex, Network, PeerDetails, Public, Seed, hex::parse_hex};
+use coreguard_protocol::{CoreIndex, Network, PeerDetails, Public, Seed, Slot, hex::parse_hex};
 
-use self::{follower::run_follower, sequencer::run_sequencer, state::State};
+use self::{
+    checkpoint::Checkpoint,
+    follower::{Chain, run_follower},
+    sequencer::run_sequencer,
+    state::State,
+};
 
 /// `programs/build` writes this file.
 const LEDGER_PROGRAM: &[u8] = include_bytes!("../../../../programs/blobs/ledger.jam");
@@ -46,9 +51,16 @@ pub struct Args {
     /// The rollup's core
     #[arg(long)]
     pub core: CoreIndex,
+    /// The slot from which the rollup's blocks count, which all its sequencers and followers share.
+    /// An empty --dir needs it to be retained
+    #[arg(long = "from-slot", value_name = "SLOT", default_value = "1")]
+    pub first_slot: NonZero<Slot>,
     /// Where the checkpoint and the receipts are kept
     #[arg(long = "dir")]
     pub directory: PathBuf,
+    /// Selects the simulated transfers, so that two sequencers make different blocks
+    #[arg(long, default_value_t = 0)]
+    pub seed: u8,
     /// Stop once the ledger has this many blocks, counting earlier runs
     #[arg(long = "blocks", default_value_t = u64::MAX)]
     pub block_count: u64,
@@ -72,11 +84,14 @@ pub async fn run_with_client(args: Args, client: Client) -> Result<State> {
     fs::create_dir_all(&args.directory)?;
     let lock = fs::File::open(&args.directory)?;
     lock.try_lock().context("another process is using --dir")?;
+    let open_chain =
+        async |issuer| Chain::open(&args, &client, Checkpoint::load(&args, &client, issuer)?).await;
     let result = if let Some(path) = &args.key {
         let seed: Seed = fs::read_to_string(path).context("cannot read --key")?.parse()?;
-        run_sequencer(&args, &client, &seed.derive_signing_key()).await
+        let key = seed.derive_signing_key();
+        run_sequencer(&args, &client, &key, open_chain(key.public()).await?).await
     } else {
-        run_follower(&args, &client, args.follow.context("pass --key or --follow")?).await
+        run_follower(&args, open_chain(args.follow.context("pass --key or --follow")?).await?).await
     };
     client.close().await;
     result

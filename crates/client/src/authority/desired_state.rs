@@ -29,7 +29,8 @@ const MAX_ROSTER_LEN: usize = MAX_RECORD_LIST_LEN / 8;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct DesiredState<V = Validator> {
-    /// The active programs. The default is the built-in ones and `pvm`.
+    /// The active programs. The default is the built-in ones and `pvm`, but the authority adds
+    /// `publish-transposed` to a schedule only if the file names it.
     #[serde(default = "ProgramId::get_builtins")]
     pub programs: Vec<ProgramId>,
     /// The time between two blocks of the ledger. Without it, the schedule keeps its value.
@@ -370,10 +371,11 @@ fn sort_unique<T: Ord>(mut items: Vec<T>) -> Vec<T> {
     items
 }
 
-fn list_named_programs() -> [(&'static str, CodeHash); 3] {
+fn list_named_programs() -> [(&'static str, CodeHash); 4] {
     [
         ("compute", Program::Compute.code_hash()),
         ("publish", Program::Publish.code_hash()),
+        ("publish-transposed", Program::PublishTransposed.code_hash()),
         ("pvm", get_pvm_code_hash()),
     ]
 }
@@ -392,7 +394,7 @@ impl FromStr for ProgramId {
         match list_named_programs().iter().find(|(name, _)| text.trim().eq_ignore_ascii_case(name)) {
             Some(&(_, code_hash)) => Ok(Self(code_hash)),
             None => parse_hex(text).map(Self).map_err(|error| {
-                format!("program {text:?} is not \"compute\", \"publish\", \"pvm\" or a code hash: {error}")
+                format!("program {text:?} is not \"compute\", \"publish\", \"publish-transposed\", \"pvm\" or a code hash: {error}")
             }),
         }
     }

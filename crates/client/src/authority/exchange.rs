@@ -1,38 +1,50 @@
-//! Brings the client's schedule and the validators' schedules to the same end (CE 209, 211, 233).
+//! Fetches the validators' final records, and offers them new ones (CE 209, 211, 226 and 233).
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
 
+use coreguard_ledger::Header;
 use coreguard_protocol::{
-    ChainView, EpochIndex, Parameters, Public, Roster, ValIndex, Validator, codec,
+    ChainView, EpochIndex, Public, Roster, Schedule, ValIndex, Validator, codec,
 };
-use coreguard_request::methods::OfferSchedule;
+use coreguard_request::{Fanout, methods::OfferSchedule};
+use coreguard_runtime::Clock;
 use futures::future::join_all;
 use parking_lot::Mutex;
-use tokio::{sync::OnceCell, time::Instant};
+use tokio::{
+    sync::OnceCell,
+    time::{Instant, sleep},
+};
 
 use crate::{Client, Error, client::REQUEST_TIMEOUT};
+
+/// This many validators are asked for their heads, or for the records that they claim. With a third
+/// faulty, all of them are once in 6,561 times.
+const SAMPLE_SIZE: usize = 8;
+/// The least time between two offers to a validator that has not made the records final.
+const OFFER_INTERVAL: Duration = Duration::from_millis(500);
+const HEAD_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The outcome of [`Client::exchange_records`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Exchange {
-    /// Validator indices that agree with the client's records and hold none that it lacks.
+    /// Validator indices that have answered.
     pub answer_count: usize,
-    /// Those among them that hold all of its records durably.
+    /// Those among them that hold all of the client's records durably, as final ones.
     pub holder_count: usize,
 }
 
 /// A key that holds an index or is meant to, with each address that it may have.
 struct Contact {
     index: ValIndex,
-    /// Whether a signed record names the key.
+    /// Whether a final record names the key.
     is_scheduled: bool,
     entries: Vec<Validator>,
 }
 
-/// A validator that answered, and holds no record that the client lacks.
+/// A validator that has answered.
 pub(super) struct Answer {
     index: ValIndex,
     /// The entry with the address at which it answered.
@@ -43,26 +55,12 @@ pub(super) struct Answer {
     end_epoch: EpochIndex,
 }
 
-/// Limits for how long validators that lack records prolong an exchange. They also get the records
-/// from their peers, and a liar can claim to lack the whole history in every exchange.
-#[derive(Default)]
+/// Limits for how long validators that lack records prolong an offer.
 struct OfferDeadline {
     holder_indices: BTreeSet<ValIndex>,
-    /// Set once a quorum holds every record.
-    deadline: Option<Instant>,
-}
-
-impl OfferDeadline {
-    fn add_holder(&mut self, index: ValIndex, quorum: usize) {
-        self.holder_indices.insert(index);
-        if self.holder_indices.len() >= quorum {
-            self.deadline.get_or_insert(Instant::now() + REQUEST_TIMEOUT);
-        }
-    }
-
-    fn has_passed(&self) -> bool {
-        self.deadline.is_some_and(|deadline| deadline <= Instant::now())
-    }
+    /// The greatest end that a validator has reported, up to the offered one.
+    end_epoch: EpochIndex,
+    deadline: Instant,
 }
 
 /// Returns the median of what the clocks of `answers` read now, to within the duration of a request.
@@ -73,72 +71,68 @@ pub(super) fn get_median_time(answers: &[Answer]) -> Duration {
     times.get(times.len() / 2).copied().unwrap_or_default()
 }
 
-/// Returns the number of indices of `answers`. A key that no record names yet stands in for its
-/// index, or lost keys could never be replaced. It may have missed records, so it counts only if the
-/// scheduled keys are enough to include a member of every quorum.
-pub(super) fn count_indices<'a>(
-    answers: impl Iterator<Item = &'a Answer> + Clone,
-    parameters: &Parameters,
-) -> usize {
-    let scheduled = answers.clone().filter(|answer| answer.is_scheduled);
-    let mut indices: BTreeSet<_> = scheduled.map(|answer| answer.index).collect();
-    if indices.len() + parameters.quorum() > parameters.validator_count.into() {
-        indices.extend(answers.map(|answer| answer.index));
-    }
-    indices.len()
+/// Returns the number of indices for which a scheduled key is among `answers`.
+pub(super) fn count_indices<'a>(answers: impl IntoIterator<Item = &'a Answer>) -> usize {
+    let scheduled = answers.into_iter().filter(|answer| answer.is_scheduled);
+    BTreeSet::from_iter(scheduled.map(|answer| answer.index)).len()
 }
 
 impl Client {
-    /// Fetches newer records from every current validator, and offers each the records it lacks.
+    /// Fetches newer records from the current validators, and offers each the records that it lacks.
+    /// If a quorum answers, it waits until those are final, or until the ledger counts as halted.
     pub async fn exchange_records(&self) -> Result<Exchange, Error> {
-        let answers = self.exchange_with_all(&self.schedule.get_last_record().roster).await;
+        let mut answers = self.pull_from_all(&[]).await;
         if answers.is_empty() {
             return Err(self.explain_silence());
         }
-        Ok(self.summarize_exchange(&answers))
+        let holder_count = self.offer_to_all(&self.schedule, &mut answers).await;
+        Ok(Exchange { answer_count: count_indices(&answers), holder_count })
     }
 
-    /// As [`Self::exchange_records`], also with the keys and addresses of `target`.
-    pub(super) async fn exchange_with_all(&self, target: &Roster) -> Vec<Answer> {
-        let (announcements, deadline) = (&OnceCell::new(), &Mutex::default());
-        let exchange = |contact| async move {
-            let answer = self.pull_records(contact, announcements).await?;
-            let end_epoch = self.offer_records(&answer, deadline).await?;
-            if end_epoch == self.schedule.end_epoch() {
-                deadline.lock().add_holder(answer.index, self.parameters().quorum());
+    /// Asks the validators of the current epoch, of the last record and of `rosters` for their status,
+    /// and fetches the final records that they claim.
+    pub(super) async fn pull_from_all(&self, rosters: &[&Roster]) -> Vec<Answer> {
+        // If no address in the schedule answers, one in `rosters` still may.
+        let _ = self.fetch_schedule().await;
+        loop {
+            let (announcements, old_end_epoch) = (&OnceCell::new(), self.schedule.end_epoch());
+            let contacts = self.list_contacts(rosters).into_iter();
+            let polls = contacts.map(|contact| self.poll_contact(contact, announcements));
+            let answers = Vec::from_iter(join_all(polls).await.into_iter().flatten());
+            self.fetch_claimed_records(&answers).await;
+            // New records may name the keys that have answered, or others that would.
+            if count_indices(&answers) >= self.parameters().quorum()
+                || self.schedule.end_epoch() == old_end_epoch
+            {
+                return answers;
             }
-            Some(Answer { end_epoch, ..answer })
-        };
-        let contacts = self.list_contacts(target).await;
-        join_all(contacts.into_iter().map(exchange)).await.into_iter().flatten().collect()
-    }
-
-    /// As [`Self::exchange_with_all`], but offers nothing.
-    pub(super) async fn pull_from_all(&self, target: &Roster) -> Vec<Answer> {
-        let contacts = self.list_contacts(target).await;
-        let announcements = &OnceCell::new();
-        let pulls = contacts.into_iter().map(|contact| self.pull_records(contact, announcements));
-        join_all(pulls).await.into_iter().flatten().collect()
-    }
-
-    pub(super) fn summarize_exchange(&self, answers: &[Answer]) -> Exchange {
-        let (end_epoch, parameters) = (self.schedule.end_epoch(), self.parameters());
-        let holders = answers.iter().filter(|answer| answer.end_epoch == end_epoch);
-        Exchange {
-            answer_count: count_indices(answers.iter(), parameters),
-            holder_count: count_indices(holders, parameters),
         }
     }
 
-    /// Returns the keys of the current epoch, of the last record and of `target`.
-    async fn list_contacts(&self, target: &Roster) -> Vec<Contact> {
-        // If no address in the schedule answers, one in `target` still may.
-        let _ = self.fetch_epochs_since(0).await;
+    async fn fetch_claimed_records(&self, answers: &[Answer]) {
+        loop {
+            let is_ahead =
+                |answer: &&Answer| self.schedule.find_missing(0..answer.end_epoch).is_some();
+            let mut peers = Vec::from_iter(
+                answers.iter().filter(is_ahead).map(|each| each.validator.to_peer()),
+            );
+            self.shuffle(&mut peers);
+            peers.truncate(SAMPLE_SIZE);
+            let search =
+                self.recovery.search_records(&self.schedule_fetcher, &peers, 0..EpochIndex::MAX);
+            if peers.is_empty() || search.await != Some(true) {
+                return;
+            }
+        }
+    }
+
+    fn list_contacts(&self, rosters: &[&Roster]) -> Vec<Contact> {
         let current = self.schedule.get_latest_epoch(self.get_current_epoch_index());
         let last = self.schedule.get_last_record();
+        let scheduled = [(&**current.roster(), true), (&*last.roster, true)];
         let mut contacts = BTreeMap::<(ValIndex, Public), Contact>::new();
         for (roster, is_scheduled) in
-            [(&**current.roster(), true), (&*last.roster, true), (target, false)]
+            scheduled.into_iter().chain(rosters.iter().map(|&roster| (roster, false)))
         {
             for (index, validator) in (0..).zip(&roster.validators) {
                 let contact = (contacts.entry((index, validator.ed25519))).or_insert(Contact {
@@ -154,41 +148,107 @@ impl Client {
         contacts.into_values().collect()
     }
 
-    /// Returns `None` if `contact` answers at no address, or claims records that it withholds.
-    async fn pull_records(&self, contact: Contact, announcements: &OnceCell<()>) -> Option<Answer> {
+    /// Returns `None` if `contact` answers at no address.
+    async fn poll_contact(&self, contact: Contact, announcements: &OnceCell<()>) -> Option<Answer> {
         let Contact { index, is_scheduled, entries } = contact;
         for validator in entries {
             self.dial_validator(&validator, announcements).await;
             let Ok(status) = self.fetch_node_status(&validator).await else { continue };
             let clock_reading = (Duration::from_millis(status.time_ms), Instant::now());
             let end_epoch = status.schedule_end_epoch;
-            self.schedule_fetcher.fetch_epochs(&validator.to_peer(), 0..end_epoch).await.ok()?;
-            let answer = Answer { index, validator, clock_reading, is_scheduled, end_epoch };
-            return self.schedule.find_missing(0..end_epoch).is_none().then_some(answer);
+            return Some(Answer { index, validator, clock_reading, is_scheduled, end_epoch });
         }
         None
     }
 
-    /// Returns where the validator's durable schedule ends, or `None` if it refuses the records.
-    async fn offer_records(
-        &self,
-        answer: &Answer,
-        deadline: &Mutex<OfferDeadline>,
-    ) -> Option<EpochIndex> {
-        let mut peer_end = answer.end_epoch;
-        loop {
-            // The last record is offered even if it is held, so that a different one is noticed.
-            let own_end = self.schedule.end_epoch();
-            let records = self.schedule.get_record_message(peer_end.min(own_end - 1));
-            let Some(offered_end) = records.0.last().map(|last| last.record.epochs().end) else {
-                return Some(peer_end);
-            };
-            let (peer, offer) = (answer.validator.to_peer(), codec::encode(&records));
-            let new_end = self.call::<OfferSchedule>(peer, &offer).await.ok()?;
-            if new_end >= own_end || new_end < offered_end || deadline.lock().has_passed() {
-                return Some(new_end).filter(|&end| end <= self.schedule.end_epoch());
+    /// Offers each of `answers` the records of `offered` that it lacks, and fetches those that have
+    /// become final. Returns the number of indices whose durable schedules have reached its end.
+    pub(super) async fn offer_to_all(&self, offered: &Schedule, answers: &mut [Answer]) -> usize {
+        let has_quorum = count_indices(&*answers) >= self.parameters().quorum();
+        let timeout = if has_quorum { self.get_halt_timeout() } else { Duration::ZERO };
+        let progress = &Mutex::new(OfferDeadline {
+            holder_indices: BTreeSet::new(),
+            end_epoch: 0,
+            deadline: Instant::now() + timeout,
+        });
+        let offer = async |answer: &mut Answer| {
+            let start_instant = Instant::now();
+            while self.offer_records(offered, answer).await.is_some()
+                && self.should_repeat_offer(progress, answer, offered.end_epoch(), timeout)
+            {
+                sleep(OFFER_INTERVAL.min(start_instant.elapsed())).await;
             }
-            peer_end = new_end;
+        };
+        join_all(answers.iter_mut().map(offer)).await;
+        self.fetch_claimed_records(answers).await;
+        progress.lock().holder_indices.len()
+    }
+
+    /// Notes the reply of `answer` to an offer that ends at `end_epoch`. Validators also get final
+    /// records from their peers, and a liar can claim to lack the whole history in every exchange.
+    fn should_repeat_offer(
+        &self,
+        progress: &Mutex<OfferDeadline>,
+        answer: &Answer,
+        end_epoch: EpochIndex,
+        timeout: Duration,
+    ) -> bool {
+        let (mut progress, now, quorum) =
+            (progress.lock(), Instant::now(), self.parameters().quorum());
+        let reached_epoch = answer.end_epoch.min(end_epoch);
+        if progress.holder_indices.len() < quorum && reached_epoch > progress.end_epoch {
+            (progress.end_epoch, progress.deadline) = (reached_epoch, now + timeout);
         }
+        if reached_epoch == end_epoch
+            && answer.is_scheduled
+            && progress.holder_indices.insert(answer.index)
+            && progress.holder_indices.len() == quorum
+        {
+            progress.deadline = now + REQUEST_TIMEOUT;
+        }
+        reached_epoch < end_epoch && answer.is_scheduled && now < progress.deadline
+    }
+
+    /// Sends one offer, and updates the end of the validator's durable schedule.
+    async fn offer_records(&self, offered: &Schedule, answer: &mut Answer) -> Option<()> {
+        // The last record is offered even if it is held, so that a different one is noticed.
+        let records = offered.get_record_message(answer.end_epoch.min(offered.end_epoch() - 1));
+        if !records.0.is_empty() {
+            let (peer, offer) = (answer.validator.to_peer(), codec::encode(&records));
+            answer.end_epoch = self.call::<OfferSchedule>(peer, &offer).await.ok()?;
+        }
+        Some(())
+    }
+
+    pub(super) fn get_halt_timeout(&self) -> Duration {
+        let epoch = self.schedule.get_latest_epoch(self.get_current_epoch_index());
+        Header::get_halt_timeout(epoch.roster().get_block_interval())
+    }
+
+    /// Returns whether `answers` show no recent head for a whole halt timeout. A ledger that is only
+    /// starting must not defer a replacement by a record.
+    pub(super) async fn is_ledger_halted(&self, answers: &[Answer]) -> bool {
+        let deadline = Instant::now() + self.get_halt_timeout();
+        while self.lacks_recent_head(answers).await {
+            if Instant::now() >= deadline {
+                return true;
+            }
+            sleep(HEAD_POLL_INTERVAL).await;
+        }
+        false
+    }
+
+    async fn lacks_recent_head(&self, answers: &[Answer]) -> bool {
+        let mut scheduled = Vec::from_iter(answers.iter().filter(|answer| answer.is_scheduled));
+        self.shuffle(&mut scheduled);
+        let min_time = self.clock.now().saturating_sub(self.get_halt_timeout());
+        let find_recent_head = async |answer: &Answer| {
+            let head =
+                self.schedule_fetcher.fetch_verified_head(&answer.validator.to_peer()).await?;
+            (Duration::from_millis(head.header.time_ms) >= min_time).then_some(())
+        };
+        let requests =
+            Vec::from_iter(scheduled.into_iter().take(SAMPLE_SIZE).map(find_recent_head));
+        Fanout::new(requests, 2).collect_answers(1).await.is_empty()
     }
 }

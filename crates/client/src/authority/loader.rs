@@ -39,7 +39,7 @@ impl LoadedState {
         self.is_awaiting_quorum = matches!(error, AuthorityError::BelowQuorum { .. });
     }
 
-    /// Drops a target that a later record has made invalid, as an interrupted proposal can. No further
+    /// Drops a target that a later record has made invalid, as one of an earlier process can. No further
     /// record could be signed for it.
     pub fn revalidate_target(self, schedule: &Schedule) -> Self {
         match self.target.as_ref().map(|target| target.check_roster(schedule)) {
@@ -57,8 +57,11 @@ pub(super) struct Loader<'a> {
     path: &'a Path,
     own_key: Public,
     resolver: Resolver,
+    /// The last roster of the records file, whose validators are asked too.
+    saved_roster: Arc<Roster>,
     /// Whether the schedule has the records of a quorum. Until then, its last roster may be old.
     is_schedule_fetched: bool,
+    needs_quorum: bool,
     /// The text that was last loaded, and the epoch in which its names were resolved.
     loaded_version: Option<(String, u32)>,
     /// The contents of a `path` that is not a regular file. A second read of a pipe is empty, or blocks.
@@ -66,16 +69,29 @@ pub(super) struct Loader<'a> {
 }
 
 impl<'a> Loader<'a> {
-    pub fn new(client: Client, path: &'a Path, own_key: Public, resolver: Resolver) -> Self {
+    pub fn new(
+        client: Client,
+        path: &'a Path,
+        own_key: Public,
+        resolver: Resolver,
+        saved_roster: Arc<Roster>,
+    ) -> Self {
         Self {
             client,
             path,
             own_key,
             resolver,
+            saved_roster,
             is_schedule_fetched: false,
+            needs_quorum: true,
             loaded_version: None,
             piped_text: None,
         }
+    }
+
+    /// Accepts the final records of any validators that answer.
+    pub fn without_quorum(self) -> Self {
+        Self { needs_quorum: false, ..self }
     }
 
     /// Loads the file whenever it changes, and once per epoch for its DNS names.
@@ -131,26 +147,16 @@ impl<'a> Loader<'a> {
         if !self.is_schedule_fetched {
             let mut roster = self.client.schedule.get_last_record().roster;
             state.copy_resolved(&lookups, &mut Arc::make_mut(&mut roster).validators);
-            quorum_check = self.fetch_schedule(&roster).await;
+            let answers = self.client.pull_from_all(&[&roster, &self.saved_roster]).await;
+            if self.needs_quorum {
+                quorum_check = check_quorum(&self.client, count_indices(&answers));
+            }
             self.is_schedule_fetched = quorum_check.is_ok();
         }
         match Target::build(self.path, text, state, lookups, &self.client.schedule, self.own_key) {
             Err(error) if !error.is_transient() => Err(error),
             // Addresses, IP versions and omissions all depend on the last record.
             result => quorum_check.and(result),
-        }
-    }
-
-    async fn fetch_schedule(&self, roster: &Roster) -> Result<(), AuthorityError> {
-        loop {
-            let old_end_epoch = self.client.schedule.end_epoch();
-            let answers = self.client.pull_from_all(roster).await;
-            let result =
-                check_quorum(&self.client, count_indices(answers.iter(), self.client.parameters()));
-            // New records may name the keys that have answered.
-            if result.is_ok() || self.client.schedule.end_epoch() == old_end_epoch {
-                return result;
-            }
         }
     }
 

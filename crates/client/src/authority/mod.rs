@@ -1,47 +1,49 @@
 //! The network's authority, which keeps the schedule signed ahead.
 //!
-//! It must never sign two different records for one epoch. So it asks a quorum of validators for
-//! their newest records and proposals before each signature, and a quorum stores the record as a
-//! proposal before it is signed. The record is also on disk before it leaves the process.
+//! It saves each signed record, offers it to the validators, and signs the next once a block of the
+//! ledger has made it final. If it has signed two records for one epoch, as after the loss of its file,
+//! the first one in a block counts.
 
 mod desired_state;
 mod exchange;
 mod loader;
 mod plan;
 mod preview;
-mod proposals;
+mod records_file;
+mod recovery;
 mod removals;
 mod replacements;
 mod resolver;
 mod target;
 
 use std::{
-    fs::{self, File, TryLockError},
     io,
     path::{Path, PathBuf},
+    sync::Arc,
     time::Duration,
 };
 
 use coreguard_protocol::{
-    EpochIndex, MAX_CLOCK_SKEW, Public, RecordList, RosterError, Schedule, ScheduleError,
+    EpochIndex, MAX_CLOCK_SKEW, Public, RecordList, Roster, RosterError, Schedule, ScheduleError,
     ScheduleRecord, SigningKey, codec::DecodeError, hex::to_hex,
 };
 pub use coreguard_recovery::Resolver;
 use coreguard_recovery::create_system_resolver;
-use coreguard_runtime::Clock;
-use coreguard_runtime::{Pool, TokioClock, run_blocking};
+use coreguard_runtime::{Clock, TokioClock};
 pub use desired_state::{DesiredState, DesiredStateError, ProgramId, Rollup};
 pub use exchange::Exchange;
 use exchange::{Answer, count_indices, get_median_time};
 use loader::{LoadedState, Loader};
 pub use plan::Planner;
 pub use preview::Change;
+use records_file::RecordsFile;
+pub use recovery::{RecoveryError, RecoveryOutcome};
 pub use removals::{Removals, UNLIMITED};
 use replacements::{Holders, list_replaced};
 pub use target::{Target, prove_possession};
 use tokio::{sync::watch, time::sleep};
 
-use crate::{Client, ContradictedRecord, files};
+use crate::Client;
 
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(2);
@@ -71,7 +73,8 @@ pub enum AuthorityError {
     WrongKey { expected: Public, actual: Public },
     #[error(
         "{actual} validators confirmed the schedule, but the quorum is {quorum}; start more \
-         validators, correct their addresses in the desired state, or start their replacements"
+         validators, correct their addresses in the desired state, or run `coreguard network \
+         recover` if their keys are lost"
     )]
     BelowQuorum { quorum: usize, actual: usize },
     #[error("the local clock differs from the validators' by {offset_secs:+} s; correct it")]
@@ -84,8 +87,13 @@ pub enum AuthorityError {
     UnprovenKey(Public),
     #[error("next_authority {} is a retired authority key; remove it or use a new key", to_hex(.0))]
     RetiredKey(Public),
-    #[error("{0}, and move its records file away if that has the record")]
-    Contradicted(ContradictedRecord),
+    #[error(
+        "no block has made the record for epoch {0} final, so the ledger is halted or has not \
+         started; further records and all replacements wait for it"
+    )]
+    NotFinal(EpochIndex),
+    #[error(transparent)]
+    Recovery(#[from] RecoveryError),
     #[error(transparent)]
     Schedule(#[from] ScheduleError),
 }
@@ -108,13 +116,12 @@ pub struct Authority {
     client: Client,
     planner: Planner,
     key: SigningKey,
-    records_path: PathBuf,
+    file: RecordsFile,
     resolver: Resolver,
     /// Whether a quorum is known to hold every record.
     is_published: bool,
     ignores_incomplete_successors: bool,
     status: watch::Sender<AuthorityStatus>,
-    _lock: File,
 }
 
 impl Authority {
@@ -124,27 +131,15 @@ impl Authority {
         planner: Planner,
         records_path: PathBuf,
     ) -> Result<Self, AuthorityError> {
-        let path = || records_path.clone();
-        let to_file_error = |source| AuthorityError::File { path: path(), source };
-        // The records file is replaced on each write, so it cannot carry the lock itself.
-        let resolved_path = files::resolve_target(&records_path).map_err(to_file_error)?;
-        let lock =
-            File::create(resolved_path.with_added_extension("lock")).map_err(to_file_error)?;
-        lock.try_lock().map_err(|error| match error {
-            TryLockError::WouldBlock => AuthorityError::Locked(path()),
-            TryLockError::Error(source) => to_file_error(source),
-        })?;
-        load_records(&client.schedule, &records_path)?;
         Ok(Self {
             key: planner.seed.derive_signing_key(),
+            file: RecordsFile::open(client.network(), &records_path)?,
             client,
             planner,
-            records_path: resolved_path,
             resolver: create_system_resolver(),
             is_published: false,
             ignores_incomplete_successors: false,
             status: watch::Sender::default(),
-            _lock: lock,
         })
     }
 
@@ -170,7 +165,9 @@ impl Authority {
         let text = target::read_state_file(path)?;
         let state = target::parse_state(path, &text)?;
         let lookups = state.resolve_blocking();
-        Target::build(path, &text, state, lookups, &self.client.schedule, self.key.public())
+        let is_file_newer = self.file.has_pending_records(&self.client.schedule);
+        let schedule = if is_file_newer { &self.file.schedule } else { &self.client.schedule };
+        Target::build(path, &text, state, lookups, schedule, self.key.public())
     }
 
     /// Calls [`Self::advance`] for the file at `desired_state_path`.
@@ -194,17 +191,22 @@ impl Authority {
             }
             Err(error) => return Err(error),
         });
-        let client = self.client.clone();
         tokio::select! {
             biased;
             never = loader.follow_file(&state) => match never {},
             result = self.follow_state(&state) => result,
-            error = client.wait_for_contradiction() => Err(AuthorityError::Contradicted(error)),
         }
     }
 
     fn create_loader<'a>(&self, path: &'a Path) -> Loader<'a> {
-        Loader::new(self.client.clone(), path, self.key.public(), self.resolver.clone())
+        let saved_roster = self.file.schedule.get_last_record().roster;
+        Loader::new(
+            self.client.clone(),
+            path,
+            self.key.public(),
+            self.resolver.clone(),
+            saved_roster,
+        )
     }
 
     async fn follow_state(
@@ -221,7 +223,6 @@ impl Authority {
                 AuthorityStatus { desired_state_error, clock_offset, ..Default::default() };
             if is_awaiting_quorum {
                 // A repeated record would defer the file's edits by a whole horizon.
-                self.client.exchange_with_all(&self.client.schedule.get_last_record().roster).await;
                 status.publication_error = status.desired_state_error.take();
             } else {
                 match self.advance_or_repeat(target.as_ref()).await {
@@ -263,82 +264,118 @@ impl Authority {
 
     /// As [`Self::advance`]. Without a `target`, new records repeat the last one.
     async fn advance_or_repeat(&mut self, target: Option<&Target>) -> Result<(), AuthorityError> {
-        let (schedule, own_key) = (&self.client.schedule, self.key.public());
+        let (client, own_key) = (self.client.clone(), self.key.public());
+        let schedule = &client.schedule;
         let get_target = || target.cloned().unwrap_or_else(|| Target::from_schedule(schedule));
+        let planner = self.planner.clone();
         let is_due = |epoch| {
-            self.planner.plan_record(schedule, epoch, &get_target()).map(|record| record.is_some())
+            planner.plan_record(schedule, epoch, &get_target()).map(|record| record.is_some())
         };
-        get_target().roster.validate(self.client.parameters())?;
-        if self.is_published && !is_due(self.client.get_current_epoch_index())? {
+        get_target().roster.validate(client.parameters())?;
+        if self.is_published && !is_due(client.get_current_epoch_index())? {
             return Ok(());
         }
         self.is_published = false;
-        let mut answers = self.client.exchange_with_all(&get_target().roster).await;
-        self.client.sync_clock_with_answers(&answers).await;
+        let saved_roster = self.file.schedule.get_last_record().roster;
+        let mut answers = client.pull_from_all(&[&get_target().roster, &saved_roster]).await;
+        client.sync_clock_with_answers(&answers).await;
+        let current_epoch = check_answers(&client, &answers)?;
+        self.publish_saved_records(&get_target().roster, &mut answers).await?;
         // The exchange may have added records.
         let target = get_target();
-        let current_epoch = check_answers(&self.client, own_key, &target, &answers)?;
+        check_target(schedule, own_key, &target)?;
         if is_due(current_epoch)? {
             check_key(schedule, own_key)?;
         }
         self.sign_due_records(current_epoch, &target, &mut answers).await?;
-        check_quorum(&self.client, self.client.summarize_exchange(&answers).holder_count)?;
+        check_quorum(&client, client.offer_to_all(schedule, &mut answers).await)?;
         self.is_published = true;
         Ok(())
     }
 
-    /// Offers each record that it signs, and replaces `answers` by those of that exchange.
-    async fn sign_due_records(
-        &self,
-        current_epoch: EpochIndex,
-        target: &Target,
-        answers: &mut Vec<Answer>,
+    /// Returns once the file has no record that is not final.
+    async fn publish_saved_records(
+        &mut self,
+        target: &Roster,
+        answers: &mut [Answer],
     ) -> Result<(), AuthorityError> {
         let schedule = &self.client.schedule;
-        let mut holders = Holders::fetch(&self.client, answers).await;
-        while check_key(schedule, self.key.public()).is_ok() {
+        self.file.drop_contradicted(schedule).await?;
+        if self.file.has_pending_records(schedule) {
+            self.client.offer_to_all(&self.file.schedule, answers).await;
+            self.file.drop_contradicted(schedule).await?;
+        }
+        if !self.file.has_pending_records(schedule) {
+            return Ok(());
+        }
+        // Wrong addresses can halt the ledger, and only the offer of their correction then resumes it.
+        // Empty disks start a ledger only for a record that reaches the present.
+        let (pending, end_epoch) = (self.file.schedule.get_last_record(), schedule.end_epoch());
+        let mut pairs = pending.roster.validators.iter().zip(&target.validators);
+        if pending.first_epoch == end_epoch
+            && (pending.epochs().end <= self.client.get_current_epoch_index()
+                || pairs.any(|(old, new)| old.ed25519 == new.ed25519 && old.address != new.address))
+        {
+            return self.file.save_records(Schedule::clone(schedule)).await;
+        }
+        Err(AuthorityError::NotFinal(end_epoch))
+    }
+
+    /// Signs one record at a time, and returns once the last is final.
+    async fn sign_due_records(
+        &mut self,
+        current_epoch: EpochIndex,
+        target: &Target,
+        answers: &mut [Answer],
+    ) -> Result<(), AuthorityError> {
+        let (client, schedule) = (self.client.clone(), self.client.schedule.clone());
+        let mut holders = Holders::fetch(&client, answers).await;
+        while check_key(&schedule, self.key.public()).is_ok() {
             let incomplete_successors = holders.list_incomplete();
             if self.ignores_incomplete_successors {
                 incomplete_successors.iter().for_each(|&index| holders.assume_complete(index));
             }
             let previous = schedule.get_last_record().roster;
-            let limited = holders.limit_target(&previous, target, self.client.parameters());
-            let Some(record) = self.planner.plan_record(schedule, current_epoch, &limited)? else {
+            let mut limited = holders.limit_target(&previous, target, client.parameters());
+            if self.planner.plan_record(&schedule, current_epoch, &limited)?.is_none() {
+                break;
+            }
+            // Voters that are replaced and stopped during a halt could never end it.
+            let replaced_indices = list_replaced(&previous, &limited.roster);
+            let is_ledger_halted =
+                !replaced_indices.is_empty() && client.is_ledger_halted(answers).await;
+            for index in replaced_indices.into_iter().filter(|_| is_ledger_halted) {
+                Arc::make_mut(&mut limited.roster).validators[index] =
+                    previous.validators[index].clone();
+            }
+            let Some(record) = self.planner.plan_record(&schedule, current_epoch, &limited)? else {
                 break;
             };
-            // The previous iteration may have signed an interrupted proposal for another target.
-            target.check_roster(schedule)?;
-            let record = self.client.propose_record(&self.key, record, answers).await?;
+            // Another record than the previous iteration's may have become final.
+            target.check_roster(&schedule)?;
             let deferred_indices = list_replaced(&record.roster, &target.roster);
             if !deferred_indices.is_empty() {
                 let fewest_holders = holders.count_fewest_holders();
                 tracing::info!(
                     ?deferred_indices,
+                    is_ledger_halted,
                     ?incomplete_successors,
                     fewest_holders,
                     "deferred replacements"
                 );
             }
-            holders.add_successors(&previous, &record.roster);
-            self.append_record(record).await?;
-            // A validator stores the next proposal only once it holds this record.
-            *answers = self.client.exchange_with_all(&target.roster).await;
+            self.save_record(record).await?;
+            self.publish_saved_records(&target.roster, answers).await?;
+            holders.add_successors(&previous, &schedule.get_last_record().roster);
         }
         Ok(())
     }
 
-    /// Only records in the client's schedule are ever sent, so the file is written first.
-    async fn append_record(&self, record: ScheduleRecord) -> Result<(), AuthorityError> {
-        let (epochs, path) = (record.epochs(), self.records_path.clone());
-        let records = RecordList(vec![record.sign(&self.client.network().id(), &self.key)]);
-        let extended = Schedule::clone(&self.client.schedule);
-        extended.extend(records.clone())?;
-        run_blocking(Pool::Short, move || {
-            files::replace_file(&path, &extended.encode_records_file())
-                .map_err(|source| AuthorityError::File { path, source })
-        })
-        .await?;
-        self.client.schedule.extend(records)?;
+    /// Only the file's records are ever offered, so a restarted process offers the same one.
+    async fn save_record(&mut self, record: ScheduleRecord) -> Result<(), AuthorityError> {
+        let (epochs, extended) = (record.epochs(), Schedule::clone(&self.client.schedule));
+        extended.extend(RecordList(vec![record.sign(&self.client.network().id(), &self.key)]))?;
+        self.file.save_records(extended).await?;
         tracing::info!(
             first_epoch = epochs.start,
             end_epoch = epochs.end,
@@ -355,8 +392,7 @@ impl Client {
     /// It also gives up an offset that the network has lost in an outage.
     async fn sync_clock_with_answers(&self, answers: &[Answer]) {
         let median_time = get_median_time(answers);
-        let has_quorum =
-            count_indices(answers.iter(), self.parameters()) >= self.parameters().quorum();
+        let has_quorum = count_indices(answers) >= self.parameters().quorum();
         let (time, has_offset) = (self.clock.now(), !self.clock.get_offset().is_zero());
         if has_quorum && median_time > time + MAX_CLOCK_SKEW {
             self.follow_claimed_times(&[TokioClock::new(median_time)]).await;
@@ -372,37 +408,30 @@ impl Client {
     }
 }
 
-/// Adds the records of the file at `path` to `schedule`, if the file exists.
-fn load_records(schedule: &Schedule, path: &Path) -> Result<(), AuthorityError> {
-    let contents = match fs::read(path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
-        result => result.map_err(|source| AuthorityError::File { path: path.into(), source })?,
-    };
-    schedule.load_records_file(&contents).map_err(|error| match error {
-        ScheduleError::Decode(source) => {
-            AuthorityError::DamagedRecords { path: path.into(), source }
-        }
-        source => AuthorityError::ForeignRecords { path: path.into(), source },
-    })
+/// Returns the current epoch, if `answers` are a quorum that confirms the clock.
+fn check_answers(client: &Client, answers: &[Answer]) -> Result<EpochIndex, AuthorityError> {
+    check_quorum(client, count_indices(answers))?;
+    check_clock(client, answers)
 }
 
-/// Checks that `own_key` may sign records for `target`, and returns the current epoch by a reading
-/// of the clock that `answers` confirm.
-fn check_answers(
-    client: &Client,
-    own_key: Public,
-    target: &Target,
-    answers: &[Answer],
-) -> Result<EpochIndex, AuthorityError> {
+/// Returns the current epoch, by a reading of the clock that `answers` confirm.
+fn check_clock(client: &Client, answers: &[Answer]) -> Result<EpochIndex, AuthorityError> {
     let (parameters, time) = (client.parameters(), client.clock.now());
-    check_quorum(client, count_indices(answers.iter(), parameters))?;
     let median_time = get_median_time(answers);
     let tolerance = MIN_CLOCK_TOLERANCE.max(parameters.slot_duration() * parameters.epoch_slots);
     if median_time.abs_diff(time) > tolerance {
         let offset_secs = time.as_secs().cast_signed() - median_time.as_secs().cast_signed();
         return Err(AuthorityError::Clock { offset_secs });
     }
-    let schedule = &client.schedule;
+    Ok(parameters.get_epoch_index(parameters.get_slot(time)))
+}
+
+/// Checks that `own_key` may move `schedule` towards `target`.
+fn check_target(
+    schedule: &Schedule,
+    own_key: Public,
+    target: &Target,
+) -> Result<(), AuthorityError> {
     // The key that has just handed over may still have to publish that record.
     let is_handing_over = target.next_authority == Some(schedule.get_authority())
         && schedule.get_signer(schedule.get_last_record().first_epoch) == own_key;
@@ -410,8 +439,7 @@ fn check_answers(
         check_key(schedule, own_key)?;
     }
     target.check_roster(schedule)?;
-    target.check_next_authority(schedule, own_key)?;
-    Ok(parameters.get_epoch_index(parameters.get_slot(time)))
+    target.check_next_authority(schedule, own_key)
 }
 
 fn check_key(schedule: &Schedule, actual: Public) -> Result<(), AuthorityError> {

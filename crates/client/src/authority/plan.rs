@@ -75,11 +75,7 @@ impl Planner {
         if first_epoch > current_epoch.saturating_add(horizon_epochs) && next_authority.is_none() {
             return Ok(None);
         }
-        // After an outage, one record spans the missed epochs, so that no more than one round of
-        // replacements takes effect without time to hand over shards.
-        let missed_epoch_count = current_epoch.saturating_sub(first_epoch);
-        let epoch_count =
-            missed_epoch_count.saturating_add(horizon_epochs.div_ceil(RECORDS_PER_HORIZON));
+        let epoch_count = self.count_epochs(first_epoch, current_epoch);
         let seed = self.derive_record_seed(&network.id(), first_epoch);
         Ok(Some(ScheduleRecord {
             first_epoch,
@@ -88,6 +84,43 @@ impl Planner {
             next_authority,
             roster: Arc::new(roster),
         }))
+    }
+
+    /// Returns the records that lead from `previous` to `target`, one for each epoch. The last one also
+    /// covers `current_epoch` and the usual length of a record.
+    pub(super) fn plan_recovery(
+        &self,
+        network: &Network,
+        previous: &ScheduleRecord,
+        current_epoch: EpochIndex,
+        target: &Roster,
+    ) -> Result<Vec<ScheduleRecord>, RosterError> {
+        let mut records = Vec::<ScheduleRecord>::new();
+        loop {
+            let previous = records.last().unwrap_or(previous);
+            if *previous.roster == *target {
+                return Ok(records);
+            }
+            let (first_epoch, roster) =
+                (previous.epochs().end, step_roster(&previous.roster, target)?);
+            let epoch_count =
+                if roster == *target { self.count_epochs(first_epoch, current_epoch) } else { 1 };
+            let seed = self.derive_record_seed(&network.id(), first_epoch);
+            records.push(ScheduleRecord {
+                first_epoch,
+                epoch_count,
+                seed,
+                next_authority: None,
+                roster: Arc::new(roster),
+            });
+        }
+    }
+
+    /// After an outage, one record spans the missed epochs, so that no more than one round of
+    /// replacements takes effect without time to hand over shards.
+    fn count_epochs(&self, first_epoch: EpochIndex, current_epoch: EpochIndex) -> u32 {
+        let missed_epoch_count = current_epoch.saturating_sub(first_epoch);
+        missed_epoch_count.saturating_add(self.horizon_epochs.get().div_ceil(RECORDS_PER_HORIZON))
     }
 
     fn derive_record_seed(&self, network_context: &[u8], first_epoch: EpochIndex) -> [u8; 32] {

@@ -9,8 +9,9 @@ use coreguard_protocol::{
 use coreguard_recovery::create_system_resolver;
 
 use super::{
-    AuthorityError, Planner, ProgramId, check_answers, check_key, load_records,
+    AuthorityError, Planner, ProgramId, check_answers, check_key, check_target,
     loader::Loader,
+    records_file::read_records,
     replacements::{Holders, list_replaced},
     target::read_state_file,
 };
@@ -85,15 +86,24 @@ impl Planner {
         text: &str,
     ) -> Result<Vec<(EpochIndex, Change)>, AuthorityError> {
         let (schedule, own_key) = (client.schedule(), self.seed.derive_signing_key().public());
-        load_records(schedule, records_path)?;
-        let mut loader =
-            Loader::new(client.clone(), desired_state_path, own_key, create_system_resolver());
+        let saved = read_records(client.network(), records_path)?;
+        let (resolver, saved_roster) = (create_system_resolver(), saved.get_last_record().roster);
+        let mut loader = Loader::new(
+            client.clone(),
+            desired_state_path,
+            own_key,
+            resolver,
+            saved_roster.clone(),
+        );
         let mut target = loader.load_text(text).await?;
-        let answers = client.pull_from_all(&target.roster).await;
+        let answers = client.pull_from_all(&[&target.roster, &saved_roster]).await;
         client.sync_clock_with_answers(&answers).await;
-        let mut epoch = check_answers(client, own_key, &target, &answers)?;
+        let mut epoch = check_answers(client, &answers)?;
+        check_target(schedule, own_key, &target)?;
         check_key(schedule, own_key)?;
-        let mut pending = client.fetch_proposal(&answers).await?;
+        // The authority first offers a record that it has saved.
+        let mut pending = (saved.find_record(schedule.end_epoch()))
+            .filter(|_| saved.find_difference(schedule).is_none());
         let has_answered = |key| answers.iter().any(|answer| answer.validator.ed25519 == key);
         let mut holders = Holders::fetch(client, &answers).await;
         let mut key_starts: Vec<_> = (0..client.parameters().validator_count)
@@ -114,7 +124,7 @@ impl Planner {
                 completed.for_each(|index| holders.assume_complete(index));
                 continue;
             };
-            let record = pending.take().map_or(record, |proposal| proposal.record);
+            let record = pending.take().unwrap_or(record);
             let roster_changes = list_changes(&previous.roster, &record.roster, has_answered);
             changes.extend(roster_changes.into_iter().map(|change| (record.first_epoch, change)));
             let ScheduleRecord { next_authority, ref roster, .. } = record;

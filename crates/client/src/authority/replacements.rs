@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use coreguard_protocol::{
-    ChainView, Parameters, Roster, Slot, ValIndex, Validator,
+    Parameters, Roster, Slot, ValIndex, Validator,
     messages::{RepairStatus, count_fewest_holders},
 };
 use futures::future::join_all;
@@ -139,15 +139,14 @@ impl Holder {
 async fn fetch_oldest_anchor(client: &Client) -> Slot {
     let (parameters, slot) = (client.parameters(), client.get_current_slot());
     let oldest_anchor = parameters.get_oldest_retained_anchor(slot);
-    let may_be_overtaken = |index| {
+    let may_be_retained = |index| {
         let first_slot = parameters.get_epoch_start(client.schedule.get_key_start(index));
         (1..=oldest_anchor).contains(&first_slot)
     };
-    if !(0..parameters.validator_count).any(may_be_overtaken) {
+    if !(0..parameters.validator_count).any(may_be_retained) {
         return oldest_anchor;
     }
-    let epoch = client.schedule.get_latest_epoch(parameters.get_epoch_index(slot));
-    client.poll_stored_anchor(&epoch, slot).await.unwrap_or(oldest_anchor)
+    client.skip_expired_anchors(0).await
 }
 
 /// Returns the indices whose keys differ between the rosters.

@@ -6,6 +6,7 @@ use coreguard_protocol::{
     ChainView, EpochIndex, Public, Roster, RosterError, Schedule, Signature, SignedMessage,
     SigningKey, Validator, codec::Encode,
 };
+use coreguard_refine::Program;
 use coreguard_runtime::read_limited_text;
 
 use super::{
@@ -48,10 +49,12 @@ pub(super) fn parse_state(
         .map_err(|source| AuthorityError::DesiredState { path: path.into(), source })
 }
 
+fn has_programs(text: &str) -> bool {
+    text.parse::<toml::Table>().is_ok_and(|table| table.contains_key("programs"))
+}
+
 /// Returns whether `programs` could still follow `text`, which it cannot after a table's header.
 fn may_omit_programs(text: &str) -> bool {
-    let has_programs =
-        |text: &str| text.parse::<toml::Table>().is_ok_and(|table| table.contains_key("programs"));
     !has_programs(text) && has_programs(&format!("{text}\nprograms = []"))
 }
 
@@ -72,6 +75,11 @@ impl Target {
             state.block_ms.get_or_insert(roster.get_block_ms());
             state.packages_per_slot.get_or_insert(roster.get_packages_per_slot());
             state.bytes_per_slot = state.bytes_per_slot.or(roster.get_bytes_per_slot());
+            // Validators of 0.3.0 lack that program, so an upgrade of the authority must not add it.
+            let transposed = Program::PublishTransposed.code_hash();
+            if !has_programs(text) && !roster.code_hashes.contains(&transposed) {
+                state.programs.retain(|program| program.0 != transposed);
+            }
             let mut target = state.to_target(schedule.parameters())?;
             target.removals.may_omit_programs = may_omit_programs(text);
             target.check_roster(schedule)?;

@@ -25,7 +25,7 @@ pub struct PackageFilter {
 }
 
 impl PackageFilter {
-    pub(super) fn is_match(&self, guarantee: &VerifiedGuarantee) -> bool {
+    pub(crate) fn is_match(&self, guarantee: &VerifiedGuarantee) -> bool {
         self.builder.is_none_or(|builder| has_builder(guarantee, builder))
     }
 }
@@ -48,7 +48,7 @@ pub struct Cursor {
     pub(super) boundary: ListPosition,
     /// The finished positions from `boundary` on.
     pub(super) finished: BTreeSet<ListPosition>,
-    /// Reports before `boundary` that a quorum has neither confirmed nor excluded.
+    /// Reports before `boundary` that were not returned, and that the ledger has not dropped.
     pub(super) undecided: BTreeSet<ListPosition>,
 }
 

@@ -20,7 +20,7 @@ use tokio::time::timeout;
 use super::{
     Follower,
     cursor::has_builder,
-    order::{MAX_CONCURRENT_FETCHES, fetch_import_keys, has_earlier_exporter},
+    order::{ImportKeys, MAX_CONCURRENT_FETCHES, has_earlier_exporter},
 };
 
 /// Two of a group's three guarantors sign a report, so any two answers include a signer's.
@@ -35,6 +35,7 @@ impl Follower {
     pub(super) async fn defer_importers(
         &mut self,
         certified: &mut Vec<VerifiedGuarantee>,
+        import_keys: &ImportKeys,
         slot: Slot,
     ) {
         let first_slot = self.client.parameters().get_settled_anchor_end(slot);
@@ -49,42 +50,58 @@ impl Follower {
         self.add_candidates(self.list_at_guarantors(min_slot, max_slot, slot).boxed().await);
         let mut exporters = self.list_other_candidates(first_slot..Slot::MAX, certified);
         let (batch, mut is_direct) = (certified.clone(), true);
-        let mut cached_keys = vec![None; importers.len()];
         while !exporters.is_empty() {
             let mut checks = Vec::new();
-            for (importer, keys) in importers.iter().zip(&mut cached_keys) {
+            for importer in &importers {
                 let batch = is_direct.then_some(&batch[..]);
-                checks.push(self.is_waiting(importer, keys, &exporters, batch).boxed());
+                checks.push(self.is_waiting(importer, import_keys, &exporters, batch).boxed());
             }
             let results: Vec<_> =
                 stream::iter(checks).buffered(MAX_CONCURRENT_FETCHES).collect().boxed().await;
             (exporters, is_direct) = (Vec::new(), false);
             for index in (0..results.len()).rev().filter(|&index| results[index]) {
-                cached_keys.remove(index);
                 certified.retain(|each| each.report_hash() != importers[index].report_hash());
                 exporters.push(importers.remove(index));
             }
         }
     }
 
-    /// Returns those of `certified` that import from an uncertified package that is settled in `slot`,
-    /// and may never get a certificate.
+    /// Returns those of `certified` that import from an uncertified package, or from one with a later
+    /// anchor slot.
+    ///
+    /// Fetching an old package can cost its whole bundle. So an importer that is settled in `slot` is
+    /// not compared with the later packages that the ledger has not certified first.
     pub(super) async fn list_overtaking_importers(
         &self,
         certified: &[VerifiedGuarantee],
+        import_keys: &ImportKeys,
         slot: Slot,
     ) -> Vec<ListPosition> {
-        let settled_end = self.client.parameters().get_settled_anchor_end(slot);
-        let exporters = &self.list_other_candidates(0..settled_end, certified);
-        let importers = certified.iter().filter(|each| each.count_imports() > 0);
-        let checks = Vec::from_iter(importers.map(|importer| {
-            let check = async move {
-                let is_waiting =
-                    self.is_waiting(importer, &mut None, exporters, Some(certified)).await;
-                is_waiting.then(|| ListPosition::from(importer))
+        let (parameters, heights) = (self.client.parameters(), &self.progress.heights);
+        let positions = BTreeSet::from_iter(certified.iter().map(ListPosition::from));
+        let mut checks = Vec::new();
+        for importer in certified.iter().filter(|each| each.count_imports() > 0) {
+            let (anchor_slot, height) = (importer.anchor_slot(), heights.get(&importer.into()));
+            let is_settled = anchor_slot < parameters.get_settled_anchor_end(slot);
+            let may_be_exporter = |position: &ListPosition| {
+                let other_height = heights.get(position);
+                let is_waiting = !positions.contains(position)
+                    && (other_height.is_none() || position.anchor_slot <= anchor_slot);
+                let is_certified_first = other_height.is_some() && other_height <= height;
+                is_waiting
+                    || position.anchor_slot > anchor_slot && (!is_settled || is_certified_first)
             };
-            check.boxed()
-        }));
+            let end = ListPosition::from_slot(parameters.get_signing_window(anchor_slot).end);
+            let exporters = (self.candidates.range(..end))
+                .filter(|(position, other)| other.export_count() > 0 && may_be_exporter(position));
+            let exporters = Vec::from_iter(exporters.map(|(_, other)| other));
+            let check = async move {
+                let is_importing =
+                    self.is_importing(importer, import_keys, &exporters, Some(certified)).await;
+                is_importing.then(|| ListPosition::from(importer))
+            };
+            checks.push(check.boxed());
+        }
         let results: Vec<_> =
             stream::iter(checks).buffered(MAX_CONCURRENT_FETCHES).collect().boxed().await;
         results.into_iter().flatten().collect()
@@ -108,7 +125,7 @@ impl Follower {
     async fn is_waiting(
         &self,
         importer: &VerifiedGuarantee,
-        cached_keys: &mut Option<Vec<GuaranteeKey>>,
+        import_keys: &ImportKeys,
         exporters: &[VerifiedGuarantee],
         certified_batch: Option<&[VerifiedGuarantee]>,
     ) -> bool {
@@ -127,10 +144,23 @@ impl Follower {
             each.report().authorizer_hash == importer.report().authorizer_hash
                 || builder.is_some_and(|builder| has_builder(each, builder))
         });
-        if !exporters.is_empty() && cached_keys.is_none() {
-            *cached_keys = Some(Vec::from_iter(fetch_import_keys(client, importer).await));
+        self.is_importing(importer, import_keys, &exporters, certified_batch).await
+    }
+
+    /// Returns whether `importer` imports from one of `exporters`. With a `certified_batch`, a root
+    /// does not count if an earlier package has exported it too.
+    async fn is_importing(
+        &self,
+        importer: &VerifiedGuarantee,
+        import_keys: &ImportKeys,
+        exporters: &[&VerifiedGuarantee],
+        certified_batch: Option<&[VerifiedGuarantee]>,
+    ) -> bool {
+        let (client, slot) = (&self.client, importer.anchor_slot());
+        if exporters.is_empty() {
+            return false;
         }
-        for &key in cached_keys.as_deref().unwrap_or_default() {
+        for key in import_keys.fetch(client, importer).await {
             if !exporters.iter().any(|each| key.is_match(each)) {
                 continue;
             }
@@ -138,7 +168,9 @@ impl Follower {
             let (GuaranteeKey::SegmentsRoot(_), Some(batch)) = (key, certified_batch) else {
                 return true;
             };
-            if !has_earlier_exporter(client, &self.cursor, batch, key, slot).await {
+            if !batch.iter().any(|each| each.anchor_slot() < slot && key.is_match(each))
+                && !has_earlier_exporter(client, &self.cursor, batch, key, slot).await
+            {
                 return true;
             }
         }

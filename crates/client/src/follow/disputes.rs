@@ -13,8 +13,8 @@ use coreguard_protocol::{
 use coreguard_refine::BuiltinRefiner;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 
-use super::{Cursor, MAX_CONCURRENT_LISTINGS, repetitions::check_repetitions};
-use crate::{Client, Error};
+use super::{Cursor, repetitions::check_repetitions};
+use crate::{Client, Error, listing::MAX_CONCURRENT_LISTINGS};
 
 type PackageKey = (Slot, WorkPackageHash);
 
@@ -98,8 +98,7 @@ impl ReturnedPackages {
         }
         let mut requests = vec![client.find_listed(positions).boxed()];
         for (core, slot) in passed_slots {
-            // A request for a single slot would ask the validators for an outcome.
-            requests.push(client.list_guarantees(core, slot..slot.saturating_add(2)).boxed());
+            requests.push(client.list_guarantees(core, slot..slot.saturating_add(1)).boxed());
         }
         let mut found: Vec<_> = stream::iter(requests)
             .buffer_unordered(MAX_CONCURRENT_LISTINGS)

@@ -8,7 +8,8 @@ use coreguard_protocol::{
 };
 use coreguard_recovery::Error::{Expired, InvalidEncoding};
 use coreguard_request::methods::{FindDeletedExporter, SurveyKey};
-use futures::{FutureExt, StreamExt, stream};
+use futures::{FutureExt, StreamExt, future::join_all, stream};
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use super::{Cursor, ancestry::Ancestry, get_slot_positions};
@@ -22,6 +23,11 @@ const MAX_EXPORTER_RANK: u8 = 5;
 /// A lower rank belongs to an exporter that the follower returns after its importer.
 const MIN_PRECEDING_RANK: u8 = 3;
 
+/// Each traced key costs a survey of all validators. A count, unlike a timeout, gives every follower
+/// the same order.
+const MAX_TRACED_KEY_COUNT: usize = 128;
+const MAX_CONCURRENT_SURVEYS: usize = 16;
+
 /// Certified packages that have not been returned yet.
 #[derive(Default)]
 pub(super) struct OrderedPackages {
@@ -29,6 +35,26 @@ pub(super) struct OrderedPackages {
     positions: BTreeSet<ListPosition>,
     /// Those that may precede a package that they import from.
     pub uncertain: BTreeSet<ListPosition>,
+}
+
+/// The import keys of the packages that one poll has fetched.
+#[derive(Default)]
+pub(super) struct ImportKeys(Mutex<BTreeMap<ListPosition, BTreeSet<GuaranteeKey>>>);
+
+impl ImportKeys {
+    /// As [`fetch_import_keys`].
+    pub async fn fetch(
+        &self,
+        client: &Client,
+        guarantee: &VerifiedGuarantee,
+    ) -> BTreeSet<GuaranteeKey> {
+        if let Some(keys) = self.0.lock().get(&guarantee.into()) {
+            return keys.clone();
+        }
+        let keys = fetch_import_keys(client, guarantee).await;
+        self.0.lock().insert(guarantee.into(), keys.clone());
+        keys
+    }
 }
 
 /// Packages that are not ordered yet, each with the keys that it imports from.
@@ -55,6 +81,7 @@ impl OrderedPackages {
         client: &Client,
         cursor: &Cursor,
         guarantees: Vec<VerifiedGuarantee>,
+        import_keys: &ImportKeys,
     ) -> Self {
         let mut counts = BTreeMap::<_, usize>::new();
         for guarantee in &guarantees {
@@ -67,7 +94,7 @@ impl OrderedPackages {
             let is_in_doubt = is_in_doubt(&guarantee);
             async move {
                 let keys = match is_in_doubt {
-                    true => fetch_import_keys(client, &guarantee).await,
+                    true => import_keys.fetch(client, &guarantee).await,
                     false => BTreeSet::new(),
                 };
                 (ListPosition::from(&guarantee), (guarantee, keys))
@@ -177,10 +204,10 @@ impl PendingPackages {
     }
 
     /// Follows the keys of `candidates` through the other packages of `anchor_slot`, until those are
-    /// proven to export all keys of one candidate, or none is left.
+    /// proven to export all keys of one candidate, or [`MAX_TRACED_KEY_COUNT`] keys are traced.
     ///
-    /// Any builder can add to an ancestry, by exporting one of its roots. So the next key is the one
-    /// with the fewest imports on its path, and a package with thousands delays no narrower chain.
+    /// Any builder can add to an ancestry, by exporting one of its roots. So the next keys are those
+    /// with the fewest imports on their path, and a package with thousands delays no narrower chain.
     async fn trace_ancestry(
         &self,
         history: &History<'_>,
@@ -190,35 +217,51 @@ impl PendingPackages {
         let mut queue = BTreeSet::from_iter(candidates.iter().flatten().map(|&key| (0, key)));
         let (mut ancestry, mut visited) = (Ancestry::default(), BTreeSet::new());
         while !ancestry.has_proven(candidates)
-            && let Some((import_count, key)) = queue.pop_first()
+            && visited.len() < MAX_TRACED_KEY_COUNT
+            && let Some(&(import_count, _)) = queue.first()
         {
-            if !visited.insert(key) {
-                continue;
-            }
-            let is_chain_start = |exporter: &VerifiedGuarantee| {
-                !may_be_descendant(exporter, anchor_slot)
-                    || history.rank_exporter(exporter, anchor_slot) == MAX_EXPORTER_RANK
-            };
-            let exporters = match self.survey_exporters(history, key, anchor_slot).await {
-                Exporters::Listed(listed) if !listed.iter().any(is_chain_start) => listed,
-                _ => {
-                    ancestry.add_exporter(key, BTreeSet::new());
-                    continue;
-                }
-            };
-            if exporters.is_empty() && !self.0.values().any(|(each, _)| key.is_match(each)) {
-                ancestry.incomplete_keys.insert(key);
-            }
-            for keys in fetch_certified_import_keys(history.client, &exporters).await {
-                if keys.is_empty() {
-                    ancestry.incomplete_keys.insert(key);
-                } else {
-                    queue.extend(keys.iter().map(|&each| (import_count + keys.len(), each)));
-                    ancestry.add_exporter(key, keys);
+            let batch = queue.extract_if(.., |&(count, _)| count == import_count);
+            let batch = batch.map(|(_, key)| key).take(MAX_CONCURRENT_SURVEYS);
+            let keys = Vec::from_iter(batch.filter(|&key| visited.insert(key)));
+            let traces = keys.iter().map(|&key| self.trace_key(history, key, anchor_slot));
+            for (&key, exporters) in keys.iter().zip(join_all(traces).boxed().await) {
+                for import_keys in exporters {
+                    let Some(import_keys) = import_keys else {
+                        ancestry.incomplete_keys.insert(key);
+                        continue;
+                    };
+                    let path_count = import_count + import_keys.len();
+                    queue.extend(import_keys.iter().map(|&each| (path_count, each)));
+                    ancestry.add_exporter(key, import_keys);
                 }
             }
         }
+        let untraced = queue.into_iter().map(|(_, key)| key).filter(|key| !visited.contains(key));
+        ancestry.incomplete_keys.extend(untraced);
         ancestry
+    }
+
+    /// Returns the import keys of each package of `key` that is not pending, or `None` for one that is
+    /// unknown. A package that starts a chain has no keys.
+    async fn trace_key(
+        &self,
+        history: &History<'_>,
+        key: GuaranteeKey,
+        anchor_slot: Slot,
+    ) -> Vec<Option<BTreeSet<GuaranteeKey>>> {
+        let is_chain_start = |exporter: &VerifiedGuarantee| {
+            !may_be_descendant(exporter, anchor_slot)
+                || history.rank_exporter(exporter, anchor_slot) == MAX_EXPORTER_RANK
+        };
+        let exporters = match self.survey_exporters(history, key, anchor_slot).await {
+            Exporters::Listed(listed) if !listed.iter().any(is_chain_start) => listed,
+            _ => return vec![Some(BTreeSet::new())],
+        };
+        if exporters.is_empty() && !self.0.values().any(|(each, _)| key.is_match(each)) {
+            return vec![None];
+        }
+        let import_keys = fetch_certified_import_keys(history.client, &exporters).await;
+        import_keys.into_iter().map(|keys| Some(keys).filter(|keys| !keys.is_empty())).collect()
     }
 
     /// Follows exporters from `position`, and returns the last one, or the cycle that they form.
@@ -417,7 +460,7 @@ async fn fetch_certified_import_keys(
 
 /// Returns the keys that the package of `guarantee` imports from. It retries until the package
 /// arrives, has expired, or is proven not to be in the bundle.
-pub(super) async fn fetch_import_keys(
+async fn fetch_import_keys(
     client: &Client,
     guarantee: &VerifiedGuarantee,
 ) -> BTreeSet<GuaranteeKey> {

@@ -16,7 +16,8 @@ use super::{disputes::Selection, order::MAX_CONCURRENT_FETCHES};
 use crate::{Client, Error, RequestError, Source};
 
 /// Compares each of `guarantees` with its package, unless two thirds of the validators deny that its
-/// hash repeats. Those include an honest holder of every certified report.
+/// hash repeats. Those include an honest holder of every certified report. While too few answer, a false
+/// report is neither accepted nor rejected, so that an outage does not change what a follower returns.
 pub(super) async fn check_repetitions(
     client: &Client,
     guarantees: &[VerifiedGuarantee],
@@ -26,21 +27,28 @@ pub(super) async fn check_repetitions(
         let (answer_count, denial_counts) = count_denials(client, page).await?;
         let mut checks = Vec::new();
         for (guarantee, denial_count) in page.iter().zip(denial_counts) {
-            if answer_count - denial_count >= parameters.confirmation_threshold() {
+            let is_repeated = answer_count - denial_count >= parameters.confirmation_threshold();
+            if is_repeated {
                 selection.disputed.insert(ListPosition::from(guarantee));
             }
             if denial_count >= parameters.two_thirds() {
                 selection.accepted.push(guarantee.clone());
             } else {
-                let check = async move { Ok((guarantee, is_refuted(client, guarantee).await?)) };
+                let is_decided = is_repeated || answer_count >= parameters.two_thirds();
+                let check = async move {
+                    Ok((guarantee, is_refuted(client, guarantee).await?, is_decided))
+                };
                 checks.push(check.boxed());
             }
         }
         let results: Result<Vec<_>, Error> =
             stream::iter(checks).buffered(MAX_CONCURRENT_FETCHES).try_collect().boxed().await;
-        for (guarantee, is_false) in results? {
-            let Selection { accepted, rejected, .. } = &mut selection;
-            (if is_false { rejected } else { accepted }).push(guarantee.clone());
+        for (guarantee, is_false, is_decided) in results? {
+            if !is_false {
+                selection.accepted.push(guarantee.clone());
+            } else if is_decided {
+                selection.rejected.push(guarantee.clone());
+            }
         }
     }
     Ok(selection)

@@ -85,7 +85,7 @@ pub enum Cause {
     Refused(Refusal),
     #[error("its retention has ended, so validators no longer know whether it was certified")]
     RetentionEnded,
-    #[error("it has no receipt so far, but a quorum of validators has not yet excluded it")]
+    #[error("it has no receipt so far, but the ledger has not yet excluded it")]
     NotExcluded,
     #[error("it is certified, but its report could not be checked: {0}")]
     UncheckedReport(String),

@@ -39,7 +39,9 @@ impl Exposure {
 
     pub fn handle_failure(&mut self, key: Public, error: &AttemptError) {
         match error.get_refusal().map(|refusal| refusal.reason) {
-            Some(Reason::Syncing | Reason::AnchoredBeforeStart) => _ = self.open_times.remove(&key),
+            Some(Reason::Syncing | Reason::AnchoredBeforeStart | Reason::Unsupported) => {
+                _ = self.open_times.remove(&key)
+            }
             _ => self.handle_admission(key),
         }
     }

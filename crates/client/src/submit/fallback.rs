@@ -7,7 +7,7 @@ use coreguard_request::{Decision, Fanout};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::{failover::Phase, guarantors::PROBE_INTERVAL, observer::Observer};
-use crate::Client;
+use crate::{Client, Error};
 
 /// After the first group has answered, the others have as long again, plus this time.
 const MIN_STRAGGLER_TIMEOUT: Duration = Duration::from_millis(50);
@@ -35,6 +35,28 @@ struct Candidate {
 }
 
 impl CoreSelector<'_> {
+    /// Returns the home core, unless its group is known to be down and another of `cores` can sign.
+    /// Comparing their loads takes a few round trips, which only a long upload is worth.
+    pub async fn select_first_core(
+        &self,
+        cores: &[CoreIndex],
+        upload_len: usize,
+    ) -> Result<CoreIndex, Error> {
+        let Self { client, builder, home_core, .. } = *self;
+        let slot = client.get_arrival_slot();
+        if client.is_short_upload(upload_len)
+            && let Some(core) = client.find_replacement(builder, home_core, cores, slot)
+        {
+            return Ok(core);
+        }
+        if client.is_group_blocked(home_core, slot)
+            || client.count_unreachable_guarantors(home_core).await? > 1
+        {
+            return Ok(self.select_replacement(home_core, cores).await.unwrap_or(home_core));
+        }
+        Ok(home_core)
+    }
+
     /// Waits until the group of `active_core` is down or refuses, and another of `cores` can sign.
     pub async fn wait_for_replacement(
         &self,
@@ -89,7 +111,10 @@ impl CoreSelector<'_> {
         failed_core: CoreIndex,
         cores: &[CoreIndex],
     ) -> Option<Candidate> {
-        let others = cores.iter().copied().filter(|&core| core != failed_core);
+        let slot = self.client.get_current_slot();
+        let others = (cores.iter().copied()).filter(|&core| {
+            core != failed_core && self.client.may_authorize(core, self.builder, slot)
+        });
         let (probe_start, mut deadline, mut candidates) = (Instant::now(), None, Vec::new());
         let add_candidate = |candidate: Option<Candidate>| {
             if let Some(candidate) = candidate {

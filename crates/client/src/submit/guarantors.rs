@@ -14,8 +14,8 @@ use super::observer::Observer;
 use super::{ClockOffset, failover::SILENCE_TIMEOUT};
 use crate::{Client, Error, RequestError, ValidatorStatus};
 
-/// How long a guarantor that was late is tried after the others.
-const SLOW_PENALTY_DURATION: Duration = Duration::from_secs(60);
+/// How long a guarantor that was late is tried after the others, or an outdated one only as a lead.
+const PENALTY_DURATION: Duration = Duration::from_secs(60);
 /// Time between two probes of a group.
 pub(super) const PROBE_INTERVAL: Duration = Duration::from_millis(400);
 pub(super) const SIGNER_COUNT: usize = 2;
@@ -33,14 +33,14 @@ pub(super) struct Guarantor {
     pub validator: Validator,
 }
 
-/// When each recently slow guarantor was last slow. The transport tracks unreachable ones.
+/// When each guarantor was last added, during the last minute. The transport tracks unreachable ones.
 #[derive(Default)]
-pub(crate) struct SlowGuarantors(Mutex<BTreeMap<Public, Instant>>);
+pub(crate) struct RecentFailures(Mutex<BTreeMap<Public, Instant>>);
 
-impl SlowGuarantors {
+impl RecentFailures {
     pub(super) fn insert(&self, key: Public) {
         let mut times = self.0.lock();
-        times.retain(|_, time| time.elapsed() < SLOW_PENALTY_DURATION);
+        times.retain(|_, time| time.elapsed() < PENALTY_DURATION);
         times.insert(key, Instant::now());
     }
 
@@ -50,14 +50,15 @@ impl SlowGuarantors {
         self.0.lock().remove(key);
     }
 
-    fn get_time(&self, key: &Public) -> Option<Instant> {
-        self.0.lock().get(key).copied().filter(|time| time.elapsed() < SLOW_PENALTY_DURATION)
+    pub(super) fn get_time(&self, key: &Public) -> Option<Instant> {
+        self.0.lock().get(key).copied().filter(|time| time.elapsed() < PENALTY_DURATION)
     }
 }
 
 impl Client {
     /// Connects to the guarantors of `core` in this rotation and the next, so that a submission
-    /// pays for no handshake and skips those that are down. Call it once per rotation.
+    /// pays for no handshake and skips those that are down. [`Self::submit_work`] and a chain keep
+    /// those connections themselves from their first use on.
     pub async fn warm_up(&self, core: CoreIndex) -> Result<(), Error> {
         let slot = self.get_current_slot();
         let mut guarantors = self.fetch_guarantors(core, slot).await?;
@@ -204,31 +205,13 @@ impl Client {
         &self,
         core: CoreIndex,
     ) -> Result<usize, Error> {
-        let guarantors = self.fetch_guarantors(core, self.get_current_slot()).await?;
+        let guarantors = self.fetch_guarantors(core, self.get_arrival_slot()).await?;
         Ok(guarantors.iter().filter(|guarantor| self.is_unreachable(guarantor)).count())
     }
 
     /// Returns whether two current guarantors of `core` answer, and sign the current slot.
     pub(super) async fn probe_group(&self, core: CoreIndex) -> bool {
         self.probe_signers(core).await.is_some()
-    }
-
-    /// As [`Self::probe_group`] for the group of `slot`, but it waits for all three, and ranks a silent
-    /// one last. A submission to that group then needs no handshake, and starts at a live lead.
-    pub(super) async fn prepare_group(&self, core: CoreIndex, slot: Slot) -> bool {
-        let probe_signer = async |guarantor: Guarantor| {
-            let key = guarantor.validator.ed25519;
-            let status = self.probe_guarantor(guarantor).await;
-            let first_anchor = status.and_then(|status| status.node.first_signable_anchor);
-            let is_signing = first_anchor.is_some_and(|anchor| anchor <= slot);
-            if !is_signing {
-                self.slow_guarantors.insert(key);
-            }
-            usize::from(is_signing)
-        };
-        let guarantors = self.fetch_guarantors(core, slot).await.unwrap_or_default();
-        join_all(guarantors.into_iter().map(probe_signer)).await.iter().sum::<usize>()
-            >= SIGNER_COUNT
     }
 
     /// Returns the higher load of two guarantors of `core`.
@@ -261,10 +244,20 @@ impl Client {
     }
 
     async fn probe_signers(&self, core: CoreIndex) -> Option<[ValidatorStatus; SIGNER_COUNT]> {
+        self.probe_signers_of(self.fetch_guarantors(core, self.get_current_slot()).await.ok()?)
+            .await
+    }
+
+    /// Returns the statuses of the first two of `guarantors` that answer, and sign the current slot.
+    pub(super) async fn probe_signers_of(
+        &self,
+        guarantors: Vec<Guarantor>,
+    ) -> Option<[ValidatorStatus; SIGNER_COUNT]> {
         let probe_signer = |guarantor| async {
             self.probe_guarantor(guarantor).await.filter(|status| self.is_signing(status))
         };
-        self.ask_pair(core, probe_signer).await
+        let probes = Fanout::all(guarantors.into_iter().map(probe_signer));
+        probes.collect_answers(SIGNER_COUNT).await.try_into().ok()
     }
 
     /// Asks the current guarantors of `core`, and returns the first two answers.
@@ -291,7 +284,7 @@ impl Client {
         timeout(SILENCE_TIMEOUT + round_trip_time, request).await.ok()?.ok()
     }
 
-    fn get_round_trip_time(&self, guarantor: &Guarantor) -> Option<Duration> {
+    pub(super) fn get_round_trip_time(&self, guarantor: &Guarantor) -> Option<Duration> {
         self.endpoint.get_peer_state(&guarantor.validator.to_peer().id).rtt
     }
 
@@ -305,7 +298,7 @@ impl Client {
 }
 
 /// Returns the smaller offset of two guarantors, if it exceeds [`MAX_CLOCK_SKEW`].
-fn find_clock_offset(statuses: [ValidatorStatus; SIGNER_COUNT]) -> Option<ClockOffset> {
+pub(super) fn find_clock_offset(statuses: [ValidatorStatus; SIGNER_COUNT]) -> Option<ClockOffset> {
     let [first, second] = statuses.map(|status| status.clock_offset_ms);
     let validators_ahead_ms = 0.clamp(first.min(second), first.max(second));
     (Duration::from_millis(validators_ahead_ms.unsigned_abs()) > MAX_CLOCK_SKEW)

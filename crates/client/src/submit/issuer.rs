@@ -1,10 +1,10 @@
 //! Issues the same work as further packages: with a later anchor, or on a fallback core.
 
-use std::{collections::BTreeSet, future::pending};
+use std::collections::BTreeSet;
 
 use coreguard_protocol::{CoreIndex, MAX_CLOCK_SKEW, Reason, SigningKey, VerifiedReceipt};
 use coreguard_runtime::{Pool, run_blocking};
-use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
+use futures::{StreamExt, stream::FuturesUnordered};
 use tokio::time::Instant;
 
 use super::{
@@ -29,21 +29,30 @@ impl Issuer<'_> {
         home_core: CoreIndex,
         fallback_cores: &[CoreIndex],
     ) -> Result<VerifiedReceipt, SubmitError> {
+        let work = &self.client.select_layout(self.work).await;
+        Issuer { work, ..*self }.submit_on_cores(home_core, fallback_cores).await
+    }
+
+    async fn submit_on_cores(
+        &self,
+        home_core: CoreIndex,
+        fallback_cores: &[CoreIndex],
+    ) -> Result<VerifiedReceipt, SubmitError> {
         let Self { client, observer, .. } = *self;
         let mut cores = [&[home_core], fallback_cores].concat();
         cores.iter().try_for_each(|&core| client.check_core(core))?;
         let (builder, start_time) = (self.key.public(), Instant::now());
         let selector = CoreSelector { client, observer, builder, home_core, start_time };
-        let mut active_core = home_core;
-        if client.count_unreachable_guarantors(home_core).await? > 1 {
-            active_core = selector.select_replacement(home_core, &cores).await.unwrap_or(home_core);
-        }
+        client.monitor_package_cores(&cores);
+        let mut active_core =
+            selector.select_first_core(&cores, self.work.extrinsics_len()).await?;
         let (mut submissions, mut used_cores) = (FuturesUnordered::new(), BTreeSet::new());
-        let mut undecided = None;
+        let (has_fallback, mut undecided) = (!fallback_cores.is_empty(), None);
         loop {
             if used_cores.insert(active_core) {
-                submissions
-                    .push(async move { (active_core, self.submit_on_core(active_core).await) });
+                submissions.push(async move {
+                    (active_core, self.submit_on_core(active_core, has_fallback).await)
+                });
             }
             tokio::select! {
                 biased;
@@ -65,23 +74,20 @@ impl Issuer<'_> {
         }
     }
 
-    async fn submit_on_core(&self, core: CoreIndex) -> Result<VerifiedReceipt, SubmitError> {
+    async fn submit_on_core(
+        &self,
+        core: CoreIndex,
+        has_fallback: bool,
+    ) -> Result<VerifiedReceipt, SubmitError> {
         // A faulty guarantor could pass an abandoned package to the next group, so work that must
         // be published at most once waits for the package to expire instead.
         let may_abandon = self.journal.is_none();
         loop {
-            let package = self.issue_package(core).await?;
+            let package = self.issue_package(core, has_fallback).await?;
             let clock_offset = self.client.clock.get_offset();
             let submission = Submission::new(self.client, &package, self.observer);
             let submission = submission.run_unless_abandoned(may_abandon);
-            // The next `issue_package` then knows whether a guarantor is down.
-            let probe = self.client.probe_group(core).then(|_| pending());
-            let result = tokio::select! {
-                biased;
-                result = self.client.check_report_during(&package, self.observer, submission) => result,
-                never = probe => never,
-            };
-            match result {
+            match self.client.check_report_during(&package, self.observer, submission).await {
                 Ok(Some(receipt)) => return Ok(receipt),
                 Ok(None) => self.client.wait_for_slot(package.anchor_slot.saturating_add(1)).await,
                 Err(SubmitError::Expired(Cause::Refused(refusal)))
@@ -94,14 +100,24 @@ impl Issuer<'_> {
         }
     }
 
-    async fn issue_package(&self, core: CoreIndex) -> Result<SignedPackage, SubmitError> {
-        let sign = |slot| self.work.sign(self.client.network(), core, slot, self.key);
-        let Some(journal) = self.journal.cloned() else {
-            return Ok(sign(self.client.wait_for_restarted_guarantor(core).await?));
+    async fn issue_package(
+        &self,
+        core: CoreIndex,
+        has_fallback: bool,
+    ) -> Result<SignedPackage, SubmitError> {
+        let client = self.client;
+        // If one of only two members has restarted since the last probe, the package has no pair. Without a
+        // fallback it would wait for the next rotation, so such a group is probed again.
+        let is_ready = client.is_group_ready(core)
+            && (has_fallback || client.count_unreachable_guarantors(core).await? == 0);
+        let anchor_slot = match self.journal {
+            _ if is_ready => client.get_current_slot(),
+            None => client.wait_for_restarted_guarantor(core).await?,
+            // An entry that nobody can sign would delay a later call until it has expired.
+            Some(_) => client.wait_for_signable_slot(core).await?,
         };
-        // An entry that nobody can sign would delay a later call until it has expired.
-        let anchor_slot = self.client.wait_for_signable_slot(core).await?;
-        let package = sign(anchor_slot);
+        let package = self.work.sign(client.network(), core, anchor_slot, self.key);
+        let Some(journal) = self.journal.cloned() else { return Ok(package) };
         let entry = JournalEntry { core, anchor_slot, package_hash: package.hash() };
         run_blocking(Pool::Short, move || journal.append(entry)).await?;
         Ok(package)

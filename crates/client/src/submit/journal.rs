@@ -38,7 +38,7 @@ pub struct Journal {
     file: Arc<Mutex<JournalFile<JournalEntry>>>,
 }
 
-/// One package that may have been sent. Signing the work again with these values gives its bytes.
+/// One package that may have been sent. [`Work::restore_package`](crate::Work::restore_package) gives its bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[allow(missing_docs)]
 pub struct JournalEntry {

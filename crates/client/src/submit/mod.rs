@@ -1,16 +1,21 @@
-//! Submitting packages over CE 200.
+//! Submitting packages over CE 200 and 252.
 //!
 //! `attempt` talks to one guarantor, `failover` decides which ones to try, `submission` connects
 //! the two for one package, and `outcome` decides what became of a package that they refuse.
+//! `direct` decides whether all three get the package, and `assembly` verifies their assurances.
 //! `report_check` compares its receipt with a report of the builder's own.
 //!
+//! `monitor` knows which groups can sign before a package is sent.
 //! `issuer` issues the same work as further packages, when `exposure` or `fallback` allow it, and
 //! `resume` continues those in a `journal`. `watch` waits for a package that another process has sent.
 //!
 //! `chain` pipelines the blocks of a rollup. `running` tells a child that its parent is in flight.
 
+mod aggregator;
+mod assembly;
 mod attempt;
 mod chain;
+mod direct;
 mod error;
 mod exposure;
 mod failover;
@@ -19,6 +24,7 @@ mod guarantors;
 mod issuer;
 mod journal;
 mod journal_file;
+mod monitor;
 mod observer;
 mod outcome;
 mod report_check;
@@ -29,15 +35,18 @@ mod watch;
 
 use std::{sync::Arc, time::Duration};
 
+pub(crate) use aggregator::AggregatorSearch;
 pub use chain::{ChainError, ChainJournal, ChainOptions, ChainSubmitter, PendingBlock};
 use coreguard_protocol::{
     Refusal, ValIndex, VerifiedGuarantee,
     messages::{Progress, Stage},
 };
 use coreguard_request::find_refusal;
+pub(crate) use direct::RecentGuarantees;
 pub use error::{Cause, ClockOffset, SubmitError};
-pub(crate) use guarantors::SlowGuarantors;
+pub(crate) use guarantors::RecentFailures;
 pub use journal::{Journal, JournalEntry, JournalError};
+pub(crate) use monitor::GroupMonitor;
 pub use report_check::{Evidence, ReportCheck, ReportMismatch};
 pub(crate) use running::RunningPackages;
 

@@ -10,7 +10,8 @@ use tokio::{
 };
 
 use super::{
-    Cause, EventKind, ReportCheck, SubmitError, SubmitEvent, SubmitOptions, failover::Phase,
+    Cause, EventKind, ReportCheck, SubmitError, SubmitEvent, SubmitOptions,
+    assembly::ReceiptAssembler, failover::Phase,
 };
 use crate::{Client, SignedPackage};
 
@@ -22,7 +23,9 @@ pub(super) struct Observer<'a> {
     clock_refusal: Notify,
     /// If it is set, only the package of this core starts attempts.
     active_core: watch::Sender<Option<CoreIndex>>,
+    /// The attempts verify one certificate at a time, since the first valid one ends them all.
     pub verification_lock: tokio::sync::Mutex<()>,
+    pub assembler: ReceiptAssembler,
 }
 
 #[derive(Default)]
@@ -35,8 +38,8 @@ struct State {
 
 impl<'a> Observer<'a> {
     pub fn new(options: &'a SubmitOptions) -> Self {
-        let (state, clock_refusal, active_core, verification_lock) = Default::default();
-        Self { options, state, clock_refusal, active_core, verification_lock }
+        let (state, clock_refusal, active_core, verification_lock, assembler) = Default::default();
+        Self { options, state, clock_refusal, active_core, verification_lock, assembler }
     }
 
     /// Runs `submissions` until the caller's timeout. Meanwhile, after a `clock_refusal`, it

@@ -13,17 +13,9 @@ use coreguard_runtime::Clock;
 use tokio::time::sleep;
 
 use super::{Cause, SubmitError, observer::Observer};
-use crate::{Client, Error, SignedPackage};
+use crate::{Client, SignedPackage, Verdict};
 
 const LOOKUP_INTERVAL_SLOTS: Slot = 2;
-
-/// What the validators' seals say about a package.
-enum Finding {
-    /// A quorum has excluded every report of it, which binds its members.
-    Excluded,
-    Listed(VerifiedGuarantee),
-    Undecided,
-}
 
 impl Client {
     /// Returns the outcome of a package whose guarantors gave `refusal` inside its signing window.
@@ -63,18 +55,26 @@ impl Client {
             let time_ms = (self.clock.now().as_millis() as u64).saturating_add_signed(offset_ms);
             let slot = parameters.get_slot(Duration::from_millis(time_ms));
             let mut guarantee = self.look_up_package(package).await;
+            let mut verdict = None;
             if self.skip_expired_anchors(package.anchor_slot).await > package.anchor_slot {
-                let cause = observer.record_cause(Cause::RetentionEnded);
-                return Err(SubmitError::Unknown { cause, guarantee });
+                verdict = Some(Verdict::PastRetention);
+            } else if slot >= parameters.get_settled_slot(package.anchor_slot) {
+                verdict =
+                    Some(self.fetch_package_verdict(package).await.unwrap_or(Verdict::Pending));
             }
-            if slot >= parameters.get_settled_slot(package.anchor_slot) {
-                match self.search_seals(package).await {
-                    Ok(Finding::Excluded) => return Err(SubmitError::Expired(cause)),
-                    Ok(Finding::Listed(listed)) => guarantee = guarantee.or(Some(listed)),
-                    Ok(Finding::Undecided) | Err(_) => {
-                        drop(observer.record_cause(Cause::NotExcluded))
-                    }
+            match verdict {
+                Some(Verdict::Expired) => return Err(SubmitError::Expired(cause)),
+                Some(Verdict::PastRetention) => {
+                    let cause = observer.record_cause(Cause::RetentionEnded);
+                    return Err(SubmitError::Unknown { cause, guarantee });
                 }
+                Some(Verdict::Certified(event)) if guarantee.is_none() => {
+                    let key = GuaranteeKey::Report(event.entry.report_hash.into());
+                    guarantee = self.find_guarantee(key).await.ok();
+                    guarantee.take_if(|found| !package.matches_report(found.report()));
+                }
+                Some(Verdict::Pending) => drop(observer.record_cause(Cause::NotExcluded)),
+                Some(Verdict::Certified(_)) | None => {}
             }
             if let Some(guarantee) = guarantee {
                 observer.record_guarantee(guarantee.clone());
@@ -122,18 +122,11 @@ impl Client {
         Ok(result?)
     }
 
-    async fn search_seals(&self, package: &SignedPackage) -> Result<Finding, Error> {
+    /// Returns `None` if the verdict is unknown.
+    async fn fetch_package_verdict(&self, package: &SignedPackage) -> Option<Verdict> {
         // `package.core` is only where this upload went. Every receipt has the authorizer's.
-        let authorizer = Package::decode(&package.encoded)
-            .ok()
-            .and_then(|package| BuilderAuthorizer::parse(package.contents()).ok());
-        let core = authorizer.map(|authorizer| authorizer.core);
-        let (is_excluded, guarantees) =
-            self.read_exclusion(package.hash(), package.anchor_slot, core).await?;
-        Ok(match guarantees.into_iter().find(|found| package.matches_report(found.report())) {
-            Some(guarantee) => Finding::Listed(guarantee),
-            None if is_excluded => Finding::Excluded,
-            None => Finding::Undecided,
-        })
+        let decoded = Package::decode(&package.encoded).ok()?;
+        let core = BuilderAuthorizer::parse(decoded.contents()).ok()?.core;
+        Box::pin(self.fetch_verdict(core, package.anchor_slot, package.hash())).await.ok()
     }
 }

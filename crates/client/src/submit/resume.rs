@@ -29,10 +29,8 @@ impl Client {
         // A core gets a further package only once its previous one is abandoned.
         let mut latest_by_core = BTreeMap::new();
         for entry in journal.list_entries() {
-            let package = work.sign(self.network(), entry.core, entry.anchor_slot, key);
-            if package.hash() != entry.package_hash {
-                return Err(JournalError::OtherWork(journal.path().into()).into());
-            }
+            let package = (work.restore_package(self.network(), entry, key))
+                .ok_or_else(|| JournalError::OtherWork(journal.path().into()))?;
             latest_by_core.insert(entry.core, package);
         }
         let mut resumed: FuturesUnordered<_> = (latest_by_core.into_values())

@@ -8,7 +8,10 @@ use std::{
 };
 
 use coreguard_network::Error;
-use coreguard_protocol::{CoreIndex, Public, Reason, Refusal, Slot, ValIndex, VerifiedReceipt};
+use coreguard_protocol::{
+    CoreIndex, Public, Reason, Refusal, Slot, ValIndex, VerifiedGuarantee, VerifiedReceipt,
+    messages::{Progress, Stage},
+};
 use futures::{
     FutureExt, StreamExt,
     future::{AbortHandle, Aborted, BoxFuture, abortable},
@@ -21,7 +24,8 @@ use tokio::{
 
 use super::{
     AttemptError, EventKind, SubmitError, SubmitOptions,
-    attempt::Update,
+    attempt::{Route, Update},
+    direct::DirectAttempts,
     exposure::Exposure,
     failover::{Action, Failover},
     guarantors::Guarantor,
@@ -59,6 +63,14 @@ pub(super) struct Submission<'a> {
     guarantors: BTreeMap<Public, Guarantor>,
     attempts: FuturesUnordered<BoxFuture<'a, AttemptOutcome>>,
     abort_handles: BTreeMap<Public, AbortHandle>,
+    direct_attempts: DirectAttempts,
+    aggregator: Option<ValIndex>,
+    /// The latest guarantee, for which the aggregator's assurances are verified.
+    guarantee: watch::Sender<Option<VerifiedGuarantee>>,
+    /// Whether some guarantor has been sent all extrinsics, and may have shared them.
+    is_upload_offered: bool,
+    /// The guarantors whose latest attempt is on CE 252.
+    direct_keys: BTreeSet<Public>,
     update_sender: mpsc::Sender<(Public, Update)>,
     update_receiver: mpsc::Receiver<(Public, Update)>,
 }
@@ -86,6 +98,11 @@ impl<'a> Submission<'a> {
             guarantors: BTreeMap::new(),
             attempts: FuturesUnordered::new(),
             abort_handles: BTreeMap::new(),
+            direct_attempts: DirectAttempts::default(),
+            aggregator: None,
+            guarantee: watch::Sender::new(None),
+            is_upload_offered: false,
+            direct_keys: BTreeSet::new(),
             update_sender,
             update_receiver,
         }
@@ -137,11 +154,22 @@ impl<'a> Submission<'a> {
         if slot >= window.end {
             return Ok(Ending::WindowClosed);
         }
+        let slot = client.get_arrival_slot().min(window.end - 1);
         let (group, start_time) =
             (client.fetch_leads(core, slot, self.observer).await?, Instant::now());
         let mut nearest_round_trip =
             client.measure_nearest_round_trip(group[1..].into()).boxed().fuse();
         let mut active_core = self.observer.watch_active_core();
+        let (package_hash, observer) = (self.package.hash(), self.observer);
+        let aggregator = (client.is_short_upload(self.package.upload_len()))
+            .then(|| client.select_aggregator(package_hash, &group))
+            .flatten();
+        self.aggregator = aggregator.as_ref().map(|aggregator| aggregator.index);
+        let guarantees = self.guarantee.subscribe();
+        let aggregation = async move {
+            client.receive_aggregated(aggregator?, package_hash, guarantees, observer).await
+        };
+        let mut aggregation = aggregation.boxed().fuse();
         self.set_group(group);
         let mut next_group = pin!(client.wait_for_next_group(core, slot));
         let mut window_end = pin!(client.wait_for_slot(window.end).fuse());
@@ -166,6 +194,7 @@ impl<'a> Submission<'a> {
                     }
                 }
                 Some((key, update)) = self.update_receiver.recv() => self.handle_update(key, update),
+                Some(receipt) = &mut aggregation => return Ok(Ending::Certified(receipt)),
                 Some(round_trip_time) = &mut nearest_round_trip => {
                     self.failover.set_nearest_round_trip(start_time, round_trip_time);
                 }
@@ -192,19 +221,38 @@ impl<'a> Submission<'a> {
     fn set_group(&mut self, group: Vec<Guarantor>) {
         let keys: Vec<_> = group.iter().map(|guarantor| guarantor.validator.ed25519).collect();
         self.guarantors.extend(keys.iter().copied().zip(group));
-        self.failover.set_group(Instant::now(), keys);
+        let upload_plan = self.client.select_upload_plan(self.package.upload_len(), &keys);
+        self.direct_attempts = DirectAttempts::default();
+        self.failover.set_group(Instant::now(), keys, upload_plan);
     }
 
     fn perform_actions(&mut self) -> Result<(), Refusal> {
         while let Some(action) = self.failover.poll_action(Instant::now()) {
             match action {
-                Action::Start(key) => self.start_attempt(key),
+                Action::Start(key) if !self.is_upload_offered => {
+                    self.start_attempt(key, Route::Lead)
+                }
+                Action::Start(key) => self.start_attempt(key, Route::RepeatedLead),
+                Action::StartDirect(key) => {
+                    let share_requests =
+                        self.direct_attempts.add_attempt(self.guarantors[&key].index);
+                    self.start_attempt(
+                        key,
+                        Route::Direct { share_requests, aggregator: self.aggregator },
+                    );
+                }
+                Action::StartSplit(key, half_index) => {
+                    self.start_attempt(key, Route::Split { half_index })
+                }
+                Action::Abort(key) => self.abort_handles[&key].abort(),
                 Action::ReportLate(key, lateness) => {
+                    self.direct_attempts.handle_failure(self.guarantors[&key].index);
                     self.client.slow_guarantors.insert(key);
                     self.report_event(key, EventKind::Late(lateness));
                 }
                 Action::Cancel(key) => {
                     self.abort_handles[&key].abort();
+                    self.direct_attempts.handle_failure(self.guarantors[&key].index);
                     self.client.slow_guarantors.insert(key);
                     self.report_event(key, EventKind::Failed(AttemptError::SlowUpload));
                 }
@@ -214,23 +262,22 @@ impl<'a> Submission<'a> {
         Ok(())
     }
 
-    fn start_attempt(&mut self, key: Public) {
+    fn start_attempt(&mut self, key: Public, route: Route) {
         let (client, package, sender) = (self.client, self.package, self.update_sender.clone());
         let validator = self.guarantors[&key].validator.clone();
-        let verification_lock = &self.observer.verification_lock;
+        let observer = self.observer;
+        self.is_upload_offered |= !matches!(route, Route::Split { .. });
+        match route {
+            Route::Direct { .. } | Route::Split { .. } => self.direct_keys.insert(key),
+            Route::Lead | Route::RepeatedLead => self.direct_keys.remove(&key),
+        };
         if self.registration.as_ref().is_some_and(Registration::has_running_parent) {
             self.early_attempts.insert(key);
         }
-        let is_repeat = !self.abort_handles.is_empty();
         let (attempt, abort_handle) = abortable(async move {
             // The receiver outlives every attempt, so sending cannot fail.
             let report_update = |update| sender.send((key, update)).map(drop);
-            (
-                key,
-                client
-                    .run_attempt(&validator, package, is_repeat, verification_lock, report_update)
-                    .await,
-            )
+            (key, client.run_attempt(&validator, package, route, observer, report_update).await)
         });
         self.attempts.push(attempt.boxed());
         self.abort_handles.insert(key, abort_handle);
@@ -246,6 +293,17 @@ impl<'a> Submission<'a> {
                 Some(receipt)
             }
             (key, Err(mut error)) => {
+                self.direct_attempts.handle_failure(self.guarantors[&key].index);
+                if self.direct_keys.contains(&key)
+                    && error
+                        .get_refusal()
+                        .is_some_and(|refusal| refusal.reason == Reason::Unsupported)
+                {
+                    self.client.outdated_guarantors.insert(key);
+                    self.exposure.handle_failure(key, &error);
+                    self.failover.handle_unsupported(key);
+                    return None;
+                }
                 if matches!(error, AttemptError::InvalidStatus(_)) {
                     self.client.slow_guarantors.insert(key);
                 }
@@ -279,12 +337,21 @@ impl<'a> Submission<'a> {
                 self.failover.handle_connected(now, key, *round_trip_time);
             }
             Update::Progress(progress) => self.failover.handle_progress(now, key, *progress),
-            Update::Guaranteed(_) => self.failover.handle_guarantee(now, key),
+            Update::Guaranteed(guarantee) => {
+                self.guarantee.send_replace(Some(guarantee.clone()));
+                self.failover.handle_guarantee(now, key);
+            }
+            Update::Assured(count) => {
+                let progress = Progress { stage: Stage::Scattering, count: *count as u32 };
+                self.failover.handle_progress(now, key, progress);
+                self.failover.set_verifying(key, true);
+            }
             Update::Restarted(time) => self.exposure.handle_restart(key, *time),
             Update::Verifying(is_verifying) => self.failover.set_verifying(key, *is_verifying),
         }
         if let Some(kind) = to_event_kind(update) {
             self.exposure.handle_admission(key);
+            self.direct_attempts.handle_admission(self.guarantors[&key].index);
             self.report_event(key, kind);
         }
     }
@@ -296,7 +363,10 @@ impl<'a> Submission<'a> {
 
 fn to_event_kind(update: Update) -> Option<EventKind> {
     match update {
-        Update::Connected { .. } | Update::Verifying(_) | Update::Restarted(_) => None,
+        Update::Connected { .. }
+        | Update::Assured(_)
+        | Update::Verifying(_)
+        | Update::Restarted(_) => None,
         Update::Progress(progress) => Some(EventKind::Progress(progress)),
         Update::Guaranteed(guarantee) => Some(EventKind::Guaranteed(guarantee)),
     }
@@ -339,8 +409,8 @@ impl Client {
                 to_event_kind(update).into_iter().for_each(report_event);
                 ready(())
             };
-            let lock = &observer.verification_lock;
-            let run_attempt = || self.run_attempt(guarantor, package, false, lock, &report_update);
+            let run_attempt =
+                || self.run_attempt(guarantor, package, Route::Lead, &observer, &report_update);
             let mut result = run_attempt().await;
             // As in `coreguard_request::call`. Other submissions retry through `Failover`.
             if let Err(AttemptError::Transport(Error::ConnectionLost(_))) = result {

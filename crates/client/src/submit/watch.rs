@@ -93,7 +93,6 @@ impl Client {
             }
             ready(())
         };
-        self.receive_statuses(receiver, is_expected, &observer.verification_lock, record_guarantee)
-            .await
+        self.receive_statuses(peer.id, receiver, is_expected, observer, record_guarantee).await
     }
 }

@@ -5,8 +5,9 @@ use std::{sync::Arc, time::Duration};
 
 use coreguard_client::{Client, ClientConfig, Error};
 use coreguard_node::{Environment, Node, Settings};
-use coreguard_protocol::{Parameters, RecordList, Schedule, development};
+use coreguard_protocol::{Parameters, RecordList, Schedule, Validator, development};
 use coreguard_runtime::{Clock, SystemClock};
+use futures::future::join_all;
 use tempfile::TempDir;
 
 use crate::cluster::{Genesis, bind_loopback, get_parameters, get_planner, wait_until};
@@ -28,19 +29,25 @@ async fn client_and_node_get_the_schedule_from_a_bootstrap_peer() {
         Node::start(network.clone(), seed, path, settings, environment).await.unwrap()
     };
 
-    // Validator 0 is the only one that runs, at an address that only the second record names.
-    let moved_node = start_node(0, Vec::new()).await;
-    genesis.state.validators[0].address = moved_node.local_address().into();
-    let bootstrap_peers = vec![genesis.state.validators[0].to_peer()];
+    // Half of the validators run, at addresses that only the second record names. They have no ledger.
+    let moved_nodes = join_all((0..3).map(|key_id| start_node(key_id, Vec::new()))).await;
+    for (validator, node) in genesis.state.validators.iter_mut().zip(&moved_nodes) {
+        validator.address = node.local_address().into();
+    }
+    let bootstrap_peers =
+        Vec::from_iter(genesis.state.validators[..3].iter().map(Validator::to_peer));
     let (planner, target) = (get_planner(), genesis.state.to_target(network.parameters()).unwrap());
-    let record = planner.plan_record(moved_node.schedule(), CURRENT_EPOCH, &target).unwrap();
+    let record = planner.plan_record(moved_nodes[0].schedule(), CURRENT_EPOCH, &target).unwrap();
     let signed = record.unwrap().sign(&network.id(), &planner.seed.derive_signing_key());
-    moved_node.schedule().extend(RecordList(vec![signed])).unwrap();
+    for node in &moved_nodes {
+        node.schedule().extend(RecordList(vec![signed.clone()])).unwrap();
+    }
 
     let result = genesis.create_client(1).fetch_epoch(CURRENT_EPOCH).await;
     assert!(matches!(result, Err(Error::NoValidatorAnswered)));
     let config = ClientConfig::new(Arc::new(Schedule::new(network.clone())), bind_loopback());
-    let client = Client::new(ClientConfig { bootstrap_peers: bootstrap_peers.clone(), ..config });
+    let client =
+        Client::new(ClientConfig { bootstrap_peers: bootstrap_peers[..1].to_vec(), ..config });
     let epoch = client.unwrap().fetch_epoch(CURRENT_EPOCH).await.unwrap();
     assert_eq!(epoch.roster(), &target.roster);
 

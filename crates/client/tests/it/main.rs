@@ -3,6 +3,7 @@
 mod authority;
 mod cluster;
 mod discovery;
+mod files;
 mod reads;
 mod rollup;
 mod statuses;

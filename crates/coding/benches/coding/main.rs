@@ -39,6 +39,7 @@ fn main() {
     for shard_count in [1023, 33, 24, 6] {
         measure_package(rng, shard_count, MAX_BUNDLE_LEN, MAX_EXPORT_COUNT, 1);
     }
+    measure_package(rng, 1023, 1_000_000, 256, 5);
     measure_package(rng, 1023, 5000, 0, 200);
     measure_package(rng, 1023, 5000, 4, 200);
     measure_imports(rng);

@@ -3,8 +3,12 @@
 //! No inner node is stored on its own. An [`EventRange`] carries the peaks of the tree before it, from
 //! which follows every complete subtree whose last leaf is in the range.
 
+mod evm;
+mod finality;
+mod head;
 mod proof;
 mod query;
+mod read;
 #[cfg(test)]
 mod tests;
 
@@ -16,8 +20,16 @@ use coreguard_protocol::{
 };
 
 pub use self::{
+    evm::EvmVoters,
+    finality::{Certification, FinalityProof, ProofError, VerifiedFinality},
+    head::{CertifiedHeader, VoterKeys},
     proof::{EventProof, InvalidProof, RangeProof, SummaryProof},
     query::{CoreHistory, EventSource, Outcome, SlotEvents, Span},
+    read::{
+        CoreEvents, MAX_READ_ENTRIES, MAX_READ_EVENTS, MAX_READ_RANGES, MAX_READ_REPLY_LEN,
+        MAX_READ_WAIT_MS, RangeAnswer, RangeQuery, RangeStart, Read, ReadAnswer, ReadQuery,
+        ReadReply,
+    },
 };
 use crate::{
     CoreSummary, Event, Header,

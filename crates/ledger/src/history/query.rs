@@ -74,7 +74,7 @@ impl CoreHistory<'_> {
     }
 
     /// Returns a range that has `index`, or the empty one if `index` is the head's event count.
-    fn read_stored(&self, index: u64) -> Option<EventRange> {
+    pub(super) fn read_stored(&self, index: u64) -> Option<EventRange> {
         if index >= self.get_event_count() {
             return (index == self.get_event_count()).then(|| self.trees.get_end_range(self.core));
         }
@@ -94,19 +94,29 @@ impl CoreHistory<'_> {
 
     /// Returns the longest non-empty range of stored events that is within `indices` and ends with it.
     pub fn read_suffix(&self, indices: Range<u64>) -> Option<EventRange> {
-        let (mut parts, mut end) = (Vec::new(), indices.end);
+        let (first_part, events) = self.read_parts(indices.clone());
+        let start = indices.end - events.len() as u64;
+        Some(EventRange { start: first_part?.compute_frontier(start), events })
+    }
+
+    /// Returns the events of [`Self::read_suffix`], without the cost of hashing those before them.
+    pub fn read_last_events(&self, indices: Range<u64>) -> Vec<Event> {
+        self.read_parts(indices).1
+    }
+
+    /// Returns the events of [`Self::read_suffix`], and the stored range that has the first of them.
+    fn read_parts(&self, indices: Range<u64>) -> (Option<EventRange>, Vec<Event>) {
+        let (mut first_part, mut events, mut end) = (None, Vec::new(), indices.end);
         while indices.start < end
             && end <= self.get_event_count()
             && let Some(stored) = self.read_stored(end - 1)
         {
             let start = stored.get_indices().start.max(indices.start);
-            parts.push(stored.slice(start..end));
-            end = start;
+            events.extend(stored.get_events(start..end).iter().rev());
+            (first_part, end) = (Some(stored), start);
         }
-        parts.into_iter().rev().reduce(|mut range, part| {
-            range.events.extend(part.events);
-            range
-        })
+        events.reverse();
+        (first_part, events)
     }
 
     /// Returns the root of the complete subtree with the leaves `subtree`.
@@ -183,7 +193,7 @@ impl CoreHistory<'_> {
         None
     }
 
-    fn find_first(&self, is_reached: impl Fn(&Event) -> bool) -> Option<u64> {
+    pub(super) fn find_first(&self, is_reached: impl Fn(&Event) -> bool) -> Option<u64> {
         Some(self.bracket_first(is_reached)).filter(Range::is_empty).map(|bounds| bounds.end)
     }
 

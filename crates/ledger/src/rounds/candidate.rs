@@ -4,9 +4,10 @@ use std::{sync::Arc, time::Duration};
 
 use coreguard_protocol::{Hash, Public};
 
-use super::{context::Context, timing::POLL_INTERVAL};
+use super::{context::Context, origin::is_origin_acceptable, timing::POLL_INTERVAL};
 use crate::{
-    Block, Body, CompactBlock, Entry, MAX_BLOCK_RECORDS, MAX_LISTED_ENTRIES, Message, Transition,
+    Block, Body, CompactBlock, Entry, MAX_BLOCK_RECORDS, MAX_LISTED_ENTRIES, Message, Round,
+    Transition,
 };
 
 /// A valid block that is not final yet.
@@ -28,19 +29,23 @@ impl Candidate {
 
     /// Returns how long to wait before checking again, unless this validator agrees with what only
     /// its own clock and schedule can confirm.
-    pub fn check_against_host(&self, context: &Context) -> Result<(), Duration> {
+    pub fn check_against_host(&self, context: &Context, round: Round) -> Result<(), Duration> {
         let (host, Block { header, body }) = (context.host, &self.block);
         let Body { origin, records, .. } = body;
         let is_origin_known = origin.as_ref().is_none_or(|origin| {
-            host.get_origin().is_some_and(|own| {
-                (&own.record, own.authority) == (&origin.record, origin.authority)
-                    && origin.retention_time_ms <= own.retention_time_ms
-            })
+            let parameters = context.state.parameters();
+            // An earlier release on this validator may have excluded reports of any settled slot.
+            let is_recent = host.get_network_time().is_some_and(|time| {
+                parameters.get_slot(Duration::from_millis(header.time_ms))
+                    >= parameters.get_settled_anchor_end(parameters.get_slot(time))
+            });
+            is_recent
+                && host
+                    .get_origin()
+                    .is_some_and(|own| is_origin_acceptable(parameters, round, origin, &own))
         });
-        let first_epoch = records.0.first().map(|signed| signed.record.first_epoch);
-        let are_records_known =
-            first_epoch.is_none_or(|epoch| host.get_records(epoch, records.0.len()) == *records);
-        if !is_origin_known || !are_records_known {
+        if !is_origin_known || records.0.iter().any(|signed| host.has_other_record(&signed.record))
+        {
             return Err(POLL_INTERVAL);
         }
         if header.time_ms == context.state.header().time_ms {

@@ -3,12 +3,13 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use coreguard_protocol::{Public, ValIndex};
+use rand::seq::IteratorRandom;
 use rand_chacha::ChaCha8Rng;
 
 use super::{Effects, Host, Recipient, Record, View};
 use crate::{
-    Ballot, Certificate, Envelope, KeyAnnouncement, Message, Round, State, Subject, VoterSecret,
-    keys::Payload,
+    Ballot, Certificate, Envelope, KeyAnnouncement, Message, Round, Signatures, State, Subject,
+    VoterSecret, collector::SignatureCollector, keys::Payload,
 };
 
 pub struct Identity {
@@ -26,6 +27,9 @@ pub struct Outbox {
     pub clock_sample: Option<(Duration, Duration)>,
     /// The voters that have sent an invalid certificate, which no correct one does.
     forgers: BTreeSet<Public>,
+    /// The voters in whose BLS signatures a leader has found an invalid one. Each of those costs pairing
+    /// checks, and leaders take turns, so they tell each other. A false name costs only time.
+    suspects: BTreeSet<Public>,
 }
 
 impl Outbox {
@@ -36,6 +40,7 @@ impl Outbox {
             rng,
             clock_sample: None,
             forgers: BTreeSet::new(),
+            suspects: BTreeSet::new(),
         }
     }
 }
@@ -77,21 +82,78 @@ impl<'a> Context<'a> {
         Ballot { parent_hash: self.state.hash(), round, subject }
     }
 
-    /// Returns whether `certificate` is valid for the next block. `payload` must be that of its ballot.
+    /// Returns whether `certificate` is valid for the next block.
     /// An invalid one can cost a check of each signature, so its `sender` gets no further check.
-    pub fn verify_certificate(
-        &mut self,
-        sender: Public,
-        certificate: &Certificate,
-        payload: &Payload,
-    ) -> bool {
+    pub fn verify_certificate(&mut self, sender: Public, certificate: &Certificate) -> bool {
         let forgers = &mut self.outbox.forgers;
         if certificate.ballot.parent_hash != self.state.hash() || forgers.contains(&sender) {
             return false;
         }
-        let is_valid = certificate.is_valid_for_payload(self.state.voters(), payload);
+        let is_valid = certificate.is_valid(self.state.voters());
         forgers.extend((!is_valid).then_some(sender));
+        if is_valid && !self.outbox.suspects.is_empty() {
+            for index in certificate.signatures.iterate_signers() {
+                self.outbox.suspects.remove(&self.state.voters().get_validator(index));
+            }
+        }
         is_valid
+    }
+
+    /// Checks the certificates of one more earlier forger again. A voter that is correct again may be the
+    /// only one with the round changes that the others wait for.
+    pub fn forget_forger(&mut self) {
+        let Outbox { forgers, rng, .. } = &mut *self.outbox;
+        if let Some(&forger) = forgers.iter().choose(rng) {
+            forgers.remove(&forger);
+        }
+    }
+
+    pub fn is_suspect(&self, index: ValIndex) -> bool {
+        self.outbox.suspects.contains(&self.state.voters().get_validator(index))
+    }
+
+    /// More suspects than a third include correct voters, so the earlier ones are then forgotten.
+    pub fn add_suspects(&mut self, indices: &[ValIndex]) {
+        let (voters, suspects) = (self.state.voters(), &mut self.outbox.suspects);
+        let max_count = voters.get_count() / 3;
+        let valid = indices.iter().filter(|&&index| usize::from(index) < voters.get_count());
+        let added = BTreeSet::from_iter(valid.take(max_count).map(|&i| voters.get_validator(i)));
+        if suspects.union(&added).count() > max_count {
+            suspects.clear();
+        }
+        suspects.extend(added);
+    }
+
+    /// Tells all voters whose signatures `collector` has found invalid.
+    pub fn report_suspects(&mut self, collector: &mut SignatureCollector) {
+        let indices = std::mem::take(&mut collector.invalid_indices);
+        if !indices.is_empty() {
+            self.add_suspects(&indices);
+            self.broadcast_message(Message::Suspects(indices));
+        }
+    }
+
+    /// Returns the signatures of `payload` in `collector`, once those of a quorum are valid.
+    pub fn combine_quorum(
+        &mut self,
+        collector: &mut SignatureCollector,
+        payload: &Payload,
+    ) -> Option<Signatures> {
+        let quorum = self.state.parameters().quorum();
+        let signatures = collector.combine_quorum(self.state.voters(), payload, quorum, self.now);
+        self.report_suspects(collector);
+        signatures
+    }
+
+    pub fn certify_ballot(
+        &mut self,
+        collector: &mut SignatureCollector,
+        ballot: Ballot,
+    ) -> Option<Certificate> {
+        Some(Certificate {
+            ballot,
+            signatures: self.combine_quorum(collector, &ballot.to_payload())?,
+        })
     }
 
     pub fn log_record(&mut self, record: Record) {

@@ -3,14 +3,14 @@
 use std::{sync::Arc, time::Duration};
 
 use coreguard_protocol::{
-    EpochIndex, Public, RecordList,
+    EpochIndex, Public, RecordList, ScheduleRecord, Slot,
     codec::{Decode, Encode},
 };
 use parking_lot::{Mutex, RwLock};
 
 use crate::{
-    Certificate, CertifiedBlock, Entry, Envelope, Event, EventRange, EventTrees, Holdings, Origin,
-    Permission, Snapshot, State, Voters,
+    AuthorityUpdate, Certificate, CertifiedBlock, Entry, Envelope, Event, EventRange, EventTrees,
+    Holdings, Origin, Permission, Snapshot, State, Voters,
 };
 
 /// The validator around a [`Replica`](crate::Replica).
@@ -27,8 +27,13 @@ pub trait Host {
     /// Returns what this validator would put in the first block, once it knows that.
     fn get_origin(&self) -> Option<Origin>;
 
-    /// Returns up to `max_count` schedule records, from the one that covers `first_epoch`.
+    /// Returns up to `max_count` schedule records, from the one that covers `first_epoch`. They include
+    /// those that the authority has offered, which are not final yet.
     fn get_records(&self, first_epoch: EpochIndex, max_count: usize) -> RecordList;
+
+    /// Returns whether the validator already uses a different record for the first epoch of `record`.
+    /// It has that one from before the first block, and may have signed by it.
+    fn has_other_record(&self, record: &ScheduleRecord) -> bool;
 
     /// Returns whether the store has the shard of a report that matches all fields of `entry`, or
     /// `None` if it cannot tell.
@@ -63,6 +68,11 @@ impl View {
             .unwrap_or(Permission::Unknown)
     }
 
+    /// See [`State::get_first_block_slot`].
+    pub fn get_first_block_slot(&self) -> Slot {
+        self.state.read_recursive().as_ref().map_or(Slot::MAX, State::get_first_block_slot)
+    }
+
     /// Returns whether the voters of `epoch` or a later one have signed the head. Until then a halted
     /// ledger may need the votes of earlier keys, which therefore must not stop.
     pub fn has_reached_voter_epoch(&self, epoch: EpochIndex) -> bool {
@@ -78,6 +88,8 @@ pub enum Record {
     Origin(Box<Origin>),
     /// The state at a later height.
     Snapshot(Box<Snapshot>),
+    /// The state after an authority block.
+    Authority(Arc<AuthorityUpdate>),
     /// The validator has entered the round of these round changes.
     Round(Box<Certificate>),
     /// It has decided its prevote of that round.

@@ -108,7 +108,7 @@ impl Leader {
         }
         if let Some(lock) = self.locks.get_mut(&ballot.round) {
             lock.holders.extend((lock.prevotes.ballot == ballot).then_some(index));
-        } else if context.verify_certificate(sender, &prevotes, &ballot.to_payload()) {
+        } else if context.verify_certificate(sender, &prevotes) {
             let lock = Lock { prevotes, candidate: None, holders: vec![index], request_count: 0 };
             self.locks.insert(ballot.round, lock);
         }
@@ -140,17 +140,38 @@ impl Leader {
         }
     }
 
-    pub fn add_vote(&mut self, index: ValIndex, ballot: Ballot, signature: &VoterSignature) {
+    pub fn add_vote(
+        &mut self,
+        context: &Context,
+        index: ValIndex,
+        ballot: Ballot,
+        signature: &VoterSignature,
+    ) {
         if let Some(voting) = self.voting.as_mut().filter(|voting| voting.ballot == Some(ballot)) {
-            voting.collector.add_signature(index, signature.clone());
+            // A contract counts only BLS precommits, so one voter could spoil every certificate.
+            let is_dispensable = matches!(
+                (ballot.subject, signature),
+                (Subject::Precommit(_), VoterSignature::Ed25519(_))
+            ) && context.state.voters().count_listed_keys()
+                >= context.state.parameters().quorum();
+            let is_deferred = is_dispensable || context.is_suspect(index);
+            voting.collector.add_signature(index, signature.clone(), is_deferred);
         }
+    }
+
+    /// Takes a reply to [`Message::GetSignature`].
+    pub fn add_signature(&mut self, context: &Context, index: ValIndex, signature: VoterSignature) {
+        self.proposer.add_common_signature(context, index, signature);
     }
 
     /// Takes every step that is due, and returns the time of the next one, unless a message causes it.
     pub fn advance(&mut self, context: &mut Context) -> Option<Duration> {
         let Some(voting) = &mut self.voting else { return self.propose_block(context) };
         let ballot = voting.ballot?;
-        let message = Message::Certificate(voting.collector.certify(context.state, ballot)?.into());
+        let Some(certificate) = context.certify_ballot(&mut voting.collector, ballot) else {
+            return voting.collector.get_deadline(context.now);
+        };
+        let message = Message::Certificate(certificate.into());
         voting.collector = SignatureCollector::default();
         voting.ballot = match ballot.subject {
             Subject::Prevote(hash) => Some(Ballot { subject: Subject::Precommit(hash), ..ballot }),
@@ -172,8 +193,16 @@ impl Leader {
             || self.round == 0
                 && state.header().height > 0
                 && self.proposer.count_most_common() >= quorum;
-        let start_time =
-            if is_complete { self.due_time } else { self.due_time.max(self.collection_end) };
+        // The authority waits for each record, and the schedule may be about to end.
+        let has_record = !context.host.get_records(state.get_schedule_end_epoch(), 1).0.is_empty();
+        let due_time = if has_record { context.now } else { self.due_time };
+        if !is_complete && context.now < self.collection_end {
+            return Some(self.collection_end);
+        }
+        if let Some(deadline) = self.proposer.collect_common_signatures(context, self.round) {
+            return Some(deadline);
+        }
+        let start_time = if is_complete { due_time } else { due_time.max(self.collection_end) };
         if context.now < start_time {
             return Some(start_time);
         }

@@ -13,11 +13,13 @@
 //! After a timeout, a voter sends a round change to one candidate after another. A candidate with a
 //! quorum of them leads the next round, and proposes the block of the highest lock that it learns.
 
+mod authority;
 mod candidate;
 mod context;
 mod host;
 mod leader;
 mod locks;
+mod origin;
 mod proposer;
 mod timing;
 mod voter;
@@ -34,8 +36,8 @@ use self::{
     voter::{Decision, Voter},
 };
 use crate::{
-    BlockError, Certificate, CertifiedBlock, Envelope, Message, Origin, Position, Round, Snapshot,
-    State, Subject, Transition, VoterSecret,
+    AuthorityUpdate, BlockError, Certificate, CertifiedBlock, CertifiedHeader, Envelope, Message,
+    Origin, Position, Round, Snapshot, State, Subject, Transition, Update, VoterSecret,
 };
 
 /// The longest message that waits for the next head. It admits a proposal of a full list, and bounds
@@ -46,6 +48,7 @@ const MAX_EARLY_MESSAGE_LEN: usize = 128 << 10;
 enum Basis {
     Origin(Box<Origin>),
     Precommits(Box<Certificate>),
+    Authority(Arc<AuthorityUpdate>),
 }
 
 /// One validator's part in the ledger, as a state machine. It follows the blocks also while it is
@@ -105,6 +108,10 @@ impl Replica {
                 let state = snapshot.load(self.network.clone())?;
                 self.replace_state(state, Basis::Precommits(snapshot.certificate.into()));
             }
+            Record::Authority(update) => {
+                let state = update.snapshot.load(self.network.clone())?;
+                self.apply_authority_update(update, state)?;
+            }
             Record::Final(block) => {
                 let state = self.view.state.read();
                 let transition = state
@@ -135,21 +142,38 @@ impl Replica {
         self.voter.as_ref().map_or(0, Voter::get_round)
     }
 
-    /// Returns the head with its state, unless there is no block yet.
+    /// Returns what gives a peer the head with its state, unless there is no block yet.
+    pub fn create_state_update(&self) -> Option<Update> {
+        match &self.basis {
+            Some(Basis::Authority(update)) => Some(Update::Authority(update.clone())),
+            _ => Some(Update::Snapshot(self.create_snapshot()?.into())),
+        }
+    }
+
+    /// Returns the head with its state, if voters have signed it.
     pub fn create_snapshot(&self) -> Option<Snapshot> {
         let Some(Basis::Precommits(certificate)) = &self.basis else { return None };
         Some(self.view.state.read().as_ref()?.to_snapshot(*certificate.clone()))
+    }
+
+    /// Returns the head with its precommits, if voters have signed it.
+    pub fn get_certified_header(&self) -> Option<CertifiedHeader> {
+        let Some(Basis::Precommits(certificate)) = &self.basis else { return None };
+        Some(CertifiedHeader::new(*self.view.state.read().as_ref()?.header(), certificate))
     }
 
     /// Returns records that have the effect of all records so far.
     pub fn create_checkpoint(&self) -> Vec<Record> {
         let first = match &self.basis {
             Some(Basis::Origin(origin)) => Some(Record::Origin(origin.clone())),
+            Some(Basis::Authority(update)) => Some(Record::Authority(update.clone())),
             _ => self.create_snapshot().map(|snapshot| Record::Snapshot(snapshot.into())),
         };
-        let votes =
-            self.voter.as_ref().map_or_else(|| self.logged_votes.clone(), Voter::list_records);
-        first.into_iter().chain(votes).collect()
+        first.into_iter().chain(self.list_votes()).collect()
+    }
+
+    fn list_votes(&self) -> Vec<Record> {
+        self.voter.as_ref().map_or_else(|| self.logged_votes.clone(), Voter::list_records)
     }
 
     /// Returns and forgets what the calls so far have asked for.
@@ -241,6 +265,7 @@ impl Replica {
             let state =
                 snapshot.verify(self.network.clone(), roster, self.view.state.read().as_ref())?;
             self.replace_state(state, Basis::Precommits(snapshot.certificate.into()));
+            self.view.holdings.lock().forget_scan();
         }
         Ok(())
     }
@@ -248,7 +273,7 @@ impl Replica {
     /// Follows the host's present validators until the first block is final.
     fn update_origin(&mut self, host: &dyn Host) {
         let known = match &self.basis {
-            Some(Basis::Precommits(_)) => return,
+            Some(Basis::Precommits(_) | Basis::Authority(_)) => return,
             Some(Basis::Origin(origin)) => Some(&origin.record),
             None => None,
         };

@@ -6,29 +6,50 @@ use coreguard_protocol::{RecordList, Signature, ValIndex, codec::Encode};
 use itertools::Itertools;
 use rand::seq::SliceRandom;
 
-use super::{candidate::Candidate, context::Context};
+use super::{
+    candidate::Candidate, context::Context, origin::get_origin_margin_ms,
+    timing::get_collection_time,
+};
 use crate::{
     Body, Contribution, Entry, KeyAnnouncement, MAX_AGGREGATED_STATEMENTS, MAX_BLOCK_RECORDS,
-    MAX_STATEMENTS_LEN, Round, SignedStatement, State, Statement, StatementGroup, VoterSignature,
+    MAX_STATEMENTS_LEN, Message, Round, SignedStatement, State, Statement, StatementGroup,
+    VoterSignature,
     collector::SignatureCollector,
+    common::find_common_statement,
     listing::{list_candidates, select_entries, select_retries},
     message::MAX_FORWARDED_ENTRIES,
 };
 
 /// From this many voters, one pairing check costs less than their Ed25519 signatures.
 const MIN_AGGREGATE_SIZE: usize = 48;
+/// At 1,023 voters, this many single signatures take the leader's link about as long as a round trip.
+const MAX_SINGLE_SIGNATURES: usize = 128;
+/// The most bytes of a group besides its statement, for each voter.
+const SIGNER_LEN: usize = 68;
 /// One part in this many of the raw clock is not counted, since its oscillator may run fast.
 const DRIFT_DIVISOR: u64 = 1_000;
-/// Voters count their retention time in ticks of a slot, and refuse an origin that is ahead of it.
-const ORIGIN_MARGIN_SLOTS: u64 = 2;
-/// A shard reaches nearly all validators within this time of reaching the leader.
-const LISTING_DELAY: Duration = Duration::from_millis(500);
+/// A shard reaches nearly all validators within this time of reaching the leader, even through a relay.
+const MAX_LISTING_DELAY: Duration = Duration::from_secs(1);
+/// The delay is at most one part in this many of the block interval, because it adds to finality. A
+/// voter that lacks a listed shard only has to ask the leader for its entry.
+const LISTING_DELAY_DIVISOR: u32 = 4;
 
 /// A voter's index, and its signatures for a common and for a rare statement.
 type Signer = (ValIndex, VoterSignature, Signature);
 
+/// A weaker statement that the leader has asked the voters to sign.
+struct CommonStatement {
+    statement: Statement,
+    collector: SignatureCollector,
+    deadline: Duration,
+    /// Set once a quorum has signed.
+    group: Option<StatementGroup>,
+}
+
 #[derive(Default)]
 pub struct Proposer {
+    /// `None` until the leader has decided whether it needs one.
+    common: Option<Option<CommonStatement>>,
     statements: BTreeMap<Statement, Vec<Signer>>,
     forwarded: Vec<Vec<Entry>>,
     keys: Vec<KeyAnnouncement>,
@@ -62,18 +83,78 @@ impl Proposer {
         self.statements.values().map(Vec::len).max().unwrap_or(0)
     }
 
-    /// Returns `None` for the first block while the host does not know the origin.
+    /// Returns whether the contributed statements would delay the block's new entries.
+    fn needs_common_statement(&self, state: &State) -> bool {
+        let counts = self.statements.values().map(Vec::len).sorted().rev();
+        let aggregated = counts.take(MAX_AGGREGATED_STATEMENTS);
+        let aggregated_count: usize = aggregated.filter(|&count| count >= MIN_AGGREGATE_SIZE).sum();
+        let lens = (self.statements.iter())
+            .map(|(statement, signers)| statement.encoded_size() + SIGNER_LEN * signers.len());
+        let is_new = |entry| state.get_retry_count(entry) == Some(0);
+        aggregated_count + MAX_SINGLE_SIGNATURES < state.parameters().quorum()
+            && (state.get_listed_entries().iter().any(is_new)
+                || lens.sum::<usize>() > MAX_STATEMENTS_LEN)
+    }
+
+    /// Asks for signatures of a common statement if that is needed, and returns until when to wait.
+    pub fn collect_common_signatures(
+        &mut self,
+        context: &mut Context,
+        round: Round,
+    ) -> Option<Duration> {
+        if self.common.is_none() {
+            self.common = Some(self.request_common_signatures(context, round));
+        }
+        let common = self.common.as_mut()?.as_mut().filter(|common| common.group.is_none())?;
+        let payload = common.statement.to_payload(&context.state.hash());
+        common.group = (context.combine_quorum(&mut common.collector, &payload))
+            .map(|signatures| StatementGroup { statement: common.statement.clone(), signatures });
+        Some(common.deadline).filter(|&deadline| common.group.is_none() && context.now < deadline)
+    }
+
+    fn request_common_signatures(
+        &self,
+        context: &mut Context,
+        round: Round,
+    ) -> Option<CommonStatement> {
+        if !self.needs_common_statement(context.state) {
+            return None;
+        }
+        let counts = self.statements.iter().map(|(statement, signers)| (statement, signers.len()));
+        let statement = find_common_statement(context.state, &Vec::from_iter(counts))?;
+        let message = Message::GetSignature(statement.clone().into());
+        context.broadcast_message(message.clone());
+        context.send_message(context.identity.secret.public(), message);
+        let deadline = context.now + 2 * get_collection_time(round);
+        Some(CommonStatement { statement, collector: Default::default(), deadline, group: None })
+    }
+
+    pub fn add_common_signature(
+        &mut self,
+        context: &Context,
+        index: ValIndex,
+        signature: VoterSignature,
+    ) {
+        if let Some(Some(common)) = &mut self.common {
+            common.collector.add_signature(index, signature, context.is_suspect(index));
+        }
+    }
+
+    /// Returns `None` for the first block while the host does not know the origin or the time.
     pub fn build_block(&mut self, context: &mut Context, round: Round) -> Option<Arc<Candidate>> {
         let (host, mut state) = (context.host, context.state);
         let (mut body, origin_state) = (Body::default(), &mut None);
         let mut oversized_groups = None;
         if state.header().height == 0 {
+            host.get_network_time()?;
             let origin = body.origin.insert(host.get_origin()?);
-            let margin_ms = ORIGIN_MARGIN_SLOTS * u64::from(state.parameters().slot_ms);
+            let margin_ms = get_origin_margin_ms(state.parameters(), round);
             origin.retention_time_ms = origin.retention_time_ms.saturating_sub(margin_ms);
             state = origin_state.insert(State::from_origin(state.network().clone(), origin).ok()?);
+        } else if let Some(Some(CommonStatement { group: Some(group), .. })) = &self.common {
+            body.statements = vec![group.clone()];
         } else {
-            let groups = self.verify_statements(state);
+            let groups = self.verify_statements(context);
             body.statements = select_statements(state, &groups);
             let is_complete =
                 state.tally_statements(&body.statements) == state.tally_statements(&groups);
@@ -81,7 +162,7 @@ impl Proposer {
             let may_retry = !state.header().height.is_multiple_of(2);
             oversized_groups = (may_retry && !is_complete).then_some(groups);
         }
-        // A record that too few voters know fails the round, which must not halt the ledger.
+        // A record that voters contradict fails the round, which must not halt the ledger.
         if round == 0 && body.origin.is_none() {
             let records = host.get_records(state.get_schedule_end_epoch(), MAX_BLOCK_RECORDS);
             body.records = RecordList(state.select_valid_records(records.0.into_iter()));
@@ -94,7 +175,8 @@ impl Proposer {
         let entries = if let Some(groups) = oversized_groups {
             select_retries(&draft, &groups)
         } else {
-            let max_stored_time = context.now.saturating_sub(LISTING_DELAY);
+            let delay = state.voters().roster().get_block_interval() / LISTING_DELAY_DIVISOR;
+            let max_stored_time = context.now.saturating_sub(delay.min(MAX_LISTING_DELAY));
             let candidates =
                 list_candidates(&draft, &context.view.holdings.lock(), max_stored_time);
             self.forwarded.shuffle(&mut context.outbox.rng);
@@ -106,23 +188,28 @@ impl Proposer {
     }
 
     /// Returns the valid statements, with the fewest bytes per voter first.
-    fn verify_statements(&self, state: &State) -> Vec<StatementGroup> {
+    fn verify_statements(&self, context: &mut Context) -> Vec<StatementGroup> {
+        let state = context.state;
         let by_frequency =
             self.statements.iter().sorted_by_key(|(_, signers)| Reverse(signers.len()));
         let verify_group = |(rank, (statement, signers)): (usize, (&Statement, &Vec<Signer>))| {
             let is_common = rank == 0
                 || rank < MAX_AGGREGATED_STATEMENTS && signers.len() >= MIN_AGGREGATE_SIZE;
             let mut collector = SignatureCollector::default();
+            let trusted_count =
+                signers.iter().filter(|signer| !context.is_suspect(signer.0)).count();
             for (index, common_signature, rare_signature) in signers {
-                let rare_signature = VoterSignature::Ed25519(*rare_signature);
-                collector.add_signature(
-                    *index,
-                    if is_common { common_signature.clone() } else { rare_signature },
-                );
+                let signature = match context.is_suspect(*index) {
+                    true if trusted_count >= state.parameters().quorum() => continue,
+                    false if is_common => common_signature.clone(),
+                    _ => VoterSignature::Ed25519(*rare_signature),
+                };
+                collector.add_signature(*index, signature, false);
             }
             let signatures =
-                collector.combine(state.voters(), &statement.to_payload(&state.hash()), 1)?;
-            Some(StatementGroup { statement: statement.clone(), signatures })
+                collector.combine(state.voters(), &statement.to_payload(&state.hash()), 1);
+            context.report_suspects(&mut collector);
+            Some(StatementGroup { statement: statement.clone(), signatures: signatures? })
         };
         let count_signers = |group: &StatementGroup| group.signatures.iterate_signers().count();
         // Faulty voters can make long statements, which must not displace the others.
@@ -152,11 +239,14 @@ fn choose_times(context: &Context, state: &State) -> (u64, u64) {
     let (parent, network_time) = (state.header(), context.host.get_network_time());
     let time_ms = network_time.map_or(0, to_milliseconds).max(parent.time_ms);
     let range = state.get_running_range(time_ms);
-    let rate =
-        context.outbox.clock_sample.zip(network_time).map_or(1.0, |((raw_start, start), time)| {
-            let raw_elapsed = context.host.get_raw_time().saturating_sub(raw_start);
-            raw_elapsed.div_duration_f64(time.saturating_sub(start)).min(1.0)
-        });
-    let step_ms = ((range.end() - parent.running_ms) as f64 * rate) as u64;
+    let [min_step_ms, max_step_ms] =
+        [range.start(), range.end()].map(|end| end - parent.running_ms);
+    let sample = context.outbox.clock_sample.zip(network_time);
+    let step_ms = sample.map_or(0, |((raw_start, start), time)| {
+        let raw_elapsed = context.host.get_raw_time().saturating_sub(raw_start);
+        let rate = raw_elapsed.div_duration_f64(time.saturating_sub(start)).min(1.0);
+        // The clocks may also have jumped between the parent's time and the sample.
+        ((max_step_ms as f64 * rate) as u64).min(to_milliseconds(raw_elapsed) + min_step_ms)
+    });
     (time_ms, (parent.running_ms + step_ms - step_ms / DRIFT_DIVISOR).max(*range.start()))
 }

@@ -15,7 +15,7 @@ use super::{
 };
 use crate::{
     Ballot, Certificate, CertifiedBlock, Contribution, Message, Proposal, Round, SignedStatement,
-    Subject, Transition, VoterSignature, collector::SignatureCollector, keys::Payload,
+    Statement, Subject, Transition, VoterSignature, collector::SignatureCollector,
     listing::interleave, message::MAX_FORWARDED_ENTRIES,
 };
 
@@ -42,6 +42,7 @@ struct RoundState {
     /// The candidate for the next round that gets it.
     attempt: u32,
     has_contributed: bool,
+    has_signed_common: bool,
     proposal: Option<CurrentProposal>,
     /// A quorum's prevotes.
     prevotes: Option<Certificate>,
@@ -60,8 +61,6 @@ pub struct Voter {
     lock: Option<Arc<CertifiedBlock>>,
     round: RoundState,
     statement: Option<SignedStatement>,
-    /// The last ballot that was signed. Its certificate follows, and has the same point in G2.
-    signed_ballot: Option<(Ballot, Payload)>,
     decision: Option<Decision>,
 }
 
@@ -76,7 +75,6 @@ impl Voter {
             lock: None,
             round: RoundState::default(),
             statement: None,
-            signed_ballot: None,
             decision: None,
         };
         for record in logged_votes {
@@ -93,7 +91,11 @@ impl Voter {
                     );
                     voter.lock = Some(lock);
                 }
-                Record::Origin(_) | Record::Snapshot(_) | Record::Final(_) | Record::Events(_) => {}
+                Record::Origin(_)
+                | Record::Snapshot(_)
+                | Record::Authority(_)
+                | Record::Final(_)
+                | Record::Events(_) => {}
             }
         }
         voter.start_round(context);
@@ -135,6 +137,21 @@ impl Voter {
             (Message::Certificate(certificate), _) => {
                 self.handle_certificate(context, sender, *certificate)
             }
+            (Message::GetSignature(statement), Some(index)) => {
+                if index == self.get_leader_index(context) {
+                    self.sign_common_statement(context, sender, &statement);
+                }
+            }
+            (Message::Signature(signature), Some(index)) => {
+                if let Some(leader) = &mut self.round.leader {
+                    leader.add_signature(context, index, signature);
+                }
+            }
+            (Message::Suspects(indices), Some(index)) => {
+                if index == self.get_leader_index(context) {
+                    context.add_suspects(&indices);
+                }
+            }
             (Message::GetEntries(hash, indices), _) => {
                 self.serve_block(context, sender, hash, Some(indices))
             }
@@ -170,7 +187,11 @@ impl Voter {
         if context.now >= self.round.deadline {
             self.handle_timeout(context, may_sign);
         }
-        [leader_time, vote_time].into_iter().flatten().fold(self.round.deadline, Duration::min)
+        let candidate_time = self.round.round_changes.get_deadline(context.now);
+        [leader_time, vote_time, candidate_time]
+            .into_iter()
+            .flatten()
+            .fold(self.round.deadline, Duration::min)
     }
 
     fn get_leader_index(&self, context: &Context) -> ValIndex {
@@ -232,6 +253,19 @@ impl Voter {
         );
     }
 
+    fn sign_common_statement(&mut self, context: &mut Context, leader: Public, common: &Statement) {
+        if !std::mem::replace(&mut self.round.has_signed_common, true)
+            && self
+                .statement
+                .as_ref()
+                .is_some_and(|own| own.statement.implies(common, context.state))
+        {
+            let payload = common.to_payload(&context.state.hash());
+            let signature = context.identity.secret.sign(&payload, context.has_listed_key());
+            context.send_message(leader, Message::Signature(signature));
+        }
+    }
+
     fn advance_leader(&mut self, context: &mut Context) -> Option<Duration> {
         let leader = self.round.leader.as_mut()?;
         let next_time = leader.advance(context);
@@ -263,14 +297,14 @@ impl Voter {
                         .certificate
                         .as_ref()
                         .is_some_and(|known| known.ballot == certificate.ballot)
-                        || self.is_valid(context, leader, certificate))
+                        || context.verify_certificate(leader, certificate))
             },
         );
         let is_justified = |certificate: &Certificate| {
             let Ballot { round: justified_round, subject, .. } = certificate.ballot;
             justified_round < round
                 && subject == Subject::Prevote(hash)
-                && self.is_valid(context, leader, certificate)
+                && context.verify_certificate(leader, certificate)
         };
         if !is_leader || !justification.as_ref().is_none_or(is_justified) {
             return;
@@ -298,7 +332,7 @@ impl Voter {
             // halt the ledger if a lock were older than a correction of the clocks.
             if justified_round.is_none()
                 && prevotes.is_none()
-                && let Err(delay) = candidate.check_against_host(context)
+                && let Err(delay) = candidate.check_against_host(context, self.get_round())
             {
                 return Some(context.now + delay);
             }
@@ -306,7 +340,7 @@ impl Voter {
             if self.rules.try_prevote(candidate.hash, justified_round) {
                 let ballot =
                     context.create_ballot(self.get_round(), Subject::Prevote(candidate.hash));
-                send_vote(context, &mut self.signed_ballot, leader, ballot);
+                send_vote(context, leader, ballot);
             }
         }
         if let Some(certificate) = prevotes
@@ -319,7 +353,7 @@ impl Voter {
             context.log_record(Record::Lock(self.lock.insert(lock).clone()));
             let ballot =
                 context.create_ballot(self.get_round(), Subject::Precommit(candidate.hash));
-            send_vote(context, &mut self.signed_ballot, leader, ballot);
+            send_vote(context, leader, ballot);
         }
         None
     }
@@ -337,7 +371,7 @@ impl Voter {
                 .round
                 .leader
                 .iter_mut()
-                .for_each(|leader| leader.add_vote(index, ballot, &signature));
+                .for_each(|leader| leader.add_vote(context, index, ballot, &signature));
         };
         if ballot.round != next_round {
             let sender = context.state.voters().get_validator(index);
@@ -345,7 +379,7 @@ impl Voter {
         } else if context.own_index == Some(candidate_index)
             && ballot.parent_hash == context.state.hash()
         {
-            self.round.round_changes.add_signature(index, signature);
+            self.round.round_changes.add_signature(index, signature, context.is_suspect(index));
         }
     }
 
@@ -354,7 +388,7 @@ impl Voter {
         let Some(own_index) = context.own_index else { return };
         let ballot = context
             .create_ballot(self.get_round().saturating_add(1), Subject::RoundChange(own_index));
-        if let Some(certificate) = self.round.round_changes.certify(context.state, ballot) {
+        if let Some(certificate) = context.certify_ballot(&mut self.round.round_changes, ballot) {
             let message = Message::Certificate(certificate.into());
             context.broadcast_message(message.clone());
             context.send_to_voter(own_index, message);
@@ -375,7 +409,7 @@ impl Voter {
             Subject::Prevote(_) => round == self.get_round() && self.round.prevotes.is_none(),
             Subject::Precommit(_) => true,
         };
-        if !is_news || !self.is_valid(context, sender, &certificate) {
+        if !is_news || !context.verify_certificate(sender, &certificate) {
             return;
         }
         match subject {
@@ -401,15 +435,6 @@ impl Voter {
         context.log_record(Record::Round(certificate.clone().into()));
         self.round = RoundState { certificate: Some(certificate), ..RoundState::default() };
         self.start_round(context);
-    }
-
-    fn is_valid(&self, context: &mut Context, sender: Public, certificate: &Certificate) -> bool {
-        match &self.signed_ballot {
-            Some((ballot, payload)) if *ballot == certificate.ballot => {
-                context.verify_certificate(sender, certificate, payload)
-            }
-            _ => context.verify_certificate(sender, certificate, &certificate.ballot.to_payload()),
-        }
     }
 
     fn find_candidate(&self, context: &Context, hash: Hash) -> Option<Arc<Candidate>> {
@@ -487,17 +512,12 @@ impl Voter {
         if let Some(index) = peers.find(|&index| is_reachable(index)) {
             context.send_to_voter(index, Message::Status(self.get_round()));
         }
+        context.forget_forger();
         self.round.deadline = context.now + ATTEMPT_INTERVAL;
     }
 }
 
-fn send_vote(
-    context: &mut Context,
-    signed_ballot: &mut Option<(Ballot, Payload)>,
-    leader: Public,
-    ballot: Ballot,
-) {
-    let (_, payload) = signed_ballot.insert((ballot, ballot.to_payload()));
-    let signature = context.identity.secret.sign(payload, context.has_listed_key());
+fn send_vote(context: &mut Context, leader: Public, ballot: Ballot) {
+    let signature = context.identity.secret.sign(&ballot.to_payload(), context.has_listed_key());
     context.send_message(leader, Message::Vote(ballot, signature));
 }

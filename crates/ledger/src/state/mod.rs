@@ -9,7 +9,7 @@ mod transition;
 use std::{ops::RangeBounds, sync::Arc, time::Duration};
 
 use coreguard_protocol::{
-    CoreIndex, EpochIndex, Hash, Network, Parameters, ScheduleRecord, SignedRecord, Slot,
+    CoreIndex, EpochIndex, Hash, Network, Parameters, Public, ScheduleRecord, SignedRecord, Slot,
 };
 
 use self::{
@@ -22,7 +22,7 @@ pub use self::{
     transition::{Draft, Transition},
 };
 use crate::{
-    BlockError, CoreSummary, Entry, EventTrees, Header, Origin, Status, Voters,
+    BlockError, CoreSummary, Entry, EventTrees, Header, KeyAnnouncement, Origin, Status, Voters,
     tree::{CoreState, compute_summaries_root, hash_value},
     voters::KeyTable,
 };
@@ -33,6 +33,8 @@ struct Overview {
     header: Header,
     /// The hash of `header`.
     hash: Hash,
+    /// The slot of the first block's time, or `Slot::MAX` before that block.
+    first_slot: Slot,
     /// The entries of that block.
     listed: Arc<[Entry]>,
     cores: Vec<Arc<CoreState>>,
@@ -68,7 +70,7 @@ impl Overview {
             next_voters_hash: self.voters.hash(),
             schedule_end_epoch: schedule.get_end_epoch(),
             schedule_hash: schedule.get_hash(),
-            state_root: hash_value(&rest),
+            state_root: hash_value(&(rest, self.first_slot)),
             events_root: compute_summaries_root(&self.cores),
             ..self.header
         };
@@ -90,8 +92,13 @@ impl State {
     pub fn from_origin(network: Arc<Network>, origin: &Origin) -> Result<Self, BlockError> {
         let voters = Arc::new(Voters::new(origin.record.roster.clone(), &KeyTable::new()));
         let mut overview = Overview {
-            header: Header { network_id: network.id(), ..Header::default() },
+            header: Header {
+                network_id: network.id(),
+                complete_start: origin.complete_start,
+                ..Header::default()
+            },
             hash: hash_value(&(b"coreguard_ledger_origin", network.id(), voters.hash())),
+            first_slot: Slot::MAX,
             listed: Arc::default(),
             cores: vec![Arc::default(); network.parameters().core_count().into()],
             entries_hash: SetHash::default(),
@@ -150,9 +157,20 @@ impl State {
         self.overview.schedule.get_end_epoch()
     }
 
+    /// Returns the key that signs the next schedule record.
+    pub fn get_authority(&self) -> Public {
+        self.overview.schedule.get_authority()
+    }
+
     /// Returns the slot of the head's time.
     pub fn get_slot(&self) -> Slot {
         self.parameters().get_slot(Duration::from_millis(self.header().time_ms))
+    }
+
+    /// Returns the slot of the first block, or `Slot::MAX` before it. Release 0.3.0 can have called only
+    /// packages of earlier slots expired.
+    pub fn get_first_block_slot(&self) -> Slot {
+        self.overview.first_slot
     }
 
     /// Returns the first anchor slot that is not settled.
@@ -170,6 +188,12 @@ impl State {
         EventTrees { header: self.overview.header, cores: self.overview.cores.clone() }
     }
 
+    /// Returns a function that lists the BLS keys of the head's voters and of the next block's.
+    pub fn share_announcements(&self) -> impl Fn() -> Vec<KeyAnnouncement> + use<> {
+        let keys = self.overview.keys.clone();
+        move || keys.values().map(|key| key.announcement.clone()).collect()
+    }
+
     /// Returns the status of `entry`.
     pub fn get_status(&self, entry: &Entry) -> Status {
         self.overview.get_status(entry, self.entries.registrations.get(entry).copied())
@@ -179,6 +203,14 @@ impl State {
     pub fn has_certified_report(&self, report: &Entry) -> bool {
         let range = Entry::get_prefix_range(report.core, report.anchor_slot, &report.report_hash);
         self.iterate_entries(range).any(|entry| self.get_status(entry) == Status::Certified)
+    }
+
+    /// Returns how many blocks have listed `entry` again, up to a limit, if it is pending.
+    pub(crate) fn get_retry_count(&self, entry: &Entry) -> Option<u8> {
+        match self.entries.registrations.get(entry)? {
+            Registration::Pending { retry_count, .. } => Some(*retry_count),
+            Registration::Certified | Registration::Dropped => None,
+        }
     }
 
     /// Returns the number of entries in the state.

@@ -8,7 +8,8 @@ use coreguard_protocol::{
     codec::{Decode, Encode},
 };
 
-/// A longer step may be a jump of the clocks, and counts as this many slots or block intervals.
+/// A step may be a jump of the clocks, so it counts as at most this many slots or block intervals. A
+/// leader whose raw clock shows the jump counts only one.
 const MAX_STEP_INTERVALS: u32 = 8;
 /// NTP slews a clock by at most a twelfth, so a leader may discount one part in this many.
 const MAX_DISCOUNT_DIVISOR: u64 = 8;
@@ -22,9 +23,10 @@ pub fn get_running_steps(
     block_interval: Duration,
     step_ms: u64,
 ) -> RangeInclusive<u64> {
-    let max_step = parameters.slot_duration().max(block_interval) * MAX_STEP_INTERVALS;
-    let step_ms = step_ms.min(max_step.as_millis() as u64);
-    step_ms - step_ms / MAX_DISCOUNT_DIVISOR..=step_ms
+    let interval = parameters.slot_duration().max(block_interval);
+    let [min_ms, max_ms] = [interval, interval * MAX_STEP_INTERVALS]
+        .map(|limit| step_ms.min(limit.as_millis() as u64));
+    min_ms - min_ms / MAX_DISCOUNT_DIVISOR..=max_ms
 }
 
 /// The two times of one header.
@@ -41,24 +43,44 @@ impl Mark {
     }
 }
 
-/// The ledger's time, less what it has gained on the running time within one retention period.
+/// Tells which slots are younger than one retention period, and which are younger than two.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Encode, Decode)]
-pub struct RetentionMarks {
-    /// In ascending order of both running time and extrapolated time.
-    marks: Vec<Mark>,
-}
+pub struct RetentionMarks([Marks; 2]);
 
 impl RetentionMarks {
     pub fn new(retention_time_ms: u64) -> Self {
-        Self { marks: vec![Mark { running_ms: 0, time_ms: retention_time_ms }] }
+        let marks = Marks(vec![Mark { running_ms: 0, time_ms: retention_time_ms }]);
+        Self([marks.clone(), marks])
     }
 
-    /// Notes a new header's times, and returns the first slot whose retention has not ended.
-    pub fn advance(&mut self, parameters: &Parameters, running_ms: u64, time_ms: u64) -> Slot {
-        let (marks, slot_ms) = (&mut self.marks, u64::from(parameters.slot_ms));
+    /// Notes a new header's times, and returns its `retained_start` and `history_start`.
+    pub fn advance(&mut self, parameters: &Parameters, running_ms: u64, time_ms: u64) -> [Slot; 2] {
+        let [first, second] = &mut self.0;
+        [(first, 1), (second, 2)].map(|(marks, period_count)| {
+            marks.advance(parameters, period_count, running_ms, time_ms)
+        })
+    }
+}
+
+/// The ledger's time, less what it has gained on the running time within some retention periods. The
+/// marks ascend in both running time and extrapolated time.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Encode, Decode)]
+struct Marks(Vec<Mark>);
+
+impl Marks {
+    /// Returns the first slot that is younger than `period_count` retention periods.
+    fn advance(
+        &mut self,
+        parameters: &Parameters,
+        period_count: u64,
+        running_ms: u64,
+        time_ms: u64,
+    ) -> Slot {
+        let (marks, slot_ms) = (&mut self.0, u64::from(parameters.slot_ms));
         let get_time = |mark: &Mark| mark.extrapolate_time(running_ms);
         // A mark protects the packages that were anchored before the next mark.
-        let lifetime_ms = slot_ms * u64::from(parameters.get_expiry_slot(MAX_STEP_INTERVALS));
+        let lifetime_ms =
+            period_count * slot_ms * u64::from(parameters.get_expiry_slot(MAX_STEP_INTERVALS));
         while marks.get(1).is_some_and(|next| running_ms - next.running_ms > lifetime_ms) {
             marks.remove(0);
         }
@@ -74,6 +96,7 @@ impl RetentionMarks {
             marks.push(Mark { running_ms, time_ms });
         }
         let retention_time = Duration::from_millis(get_time(&marks[0]).min(time_ms));
-        parameters.get_oldest_retained_anchor(parameters.get_slot(retention_time))
+        let slot = parameters.get_slot(retention_time);
+        (0..period_count).fold(slot, |slot, _| parameters.get_oldest_retained_anchor(slot))
     }
 }

@@ -5,9 +5,10 @@ use std::{sync::Arc, time::Duration};
 use coreguard_protocol::{
     EpochIndex, Hash, Network, Parameters, Public, ScheduleRecord, SignedRecord,
     codec::{Decode, Encode},
+    extend_chain_hash,
 };
 
-use crate::{BlockError, Header, Origin, tree::hash_value};
+use crate::{BlockError, Header, Origin};
 
 /// The records from that of a header's `voter_epoch` on.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -21,12 +22,12 @@ pub struct ScheduleWindow {
 }
 
 fn extend_chain(chain_hash: &Hash, record: &ScheduleRecord) -> Hash {
-    hash_value(&(chain_hash, hash_value(record)))
+    extend_chain_hash(chain_hash, &record.compute_hash())
 }
 
 impl ScheduleWindow {
     pub fn new(network: &Network, origin: &Origin) -> Result<Self, BlockError> {
-        let (base_hash, record) = (network.id(), origin.record.clone());
+        let (base_hash, record) = (origin.base_hash, origin.record.clone());
         if record.epochs().is_empty() || record.roster.validate(network.parameters()).is_err() {
             return Err(BlockError::Origin);
         }
@@ -55,6 +56,10 @@ impl ScheduleWindow {
     /// Returns what [`Self::get_hash`] leaves open.
     pub fn get_bounds(&self) -> (Hash, Public) {
         (self.base_hash, self.authority)
+    }
+
+    pub fn get_authority(&self) -> Public {
+        self.authority
     }
 
     pub fn get_end_epoch(&self) -> EpochIndex {
@@ -86,16 +91,16 @@ impl ScheduleWindow {
 
     pub fn append(&mut self, network: &Network, signed: &SignedRecord) -> Result<(), BlockError> {
         let (last, chain_hash) = self.get_last();
-        if signed.record.first_epoch != self.get_end_epoch()
-            || signed.verify(network, self.authority, Some(&last.roster)).is_err()
-        {
+        if signed.record.first_epoch != self.get_end_epoch() {
             return Err(BlockError::Record);
         }
+        let record_hash = (signed.verify(network, self.authority, Some(&last.roster)))
+            .map_err(|_| BlockError::Record)?;
         let mut record = signed.record.clone();
         if record.roster == last.roster {
             record.roster = last.roster.clone();
         }
-        let hash = extend_chain(chain_hash, &record);
+        let hash = extend_chain_hash(chain_hash, &record_hash);
         self.authority = record.next_authority.unwrap_or(self.authority);
         self.records.push((record.into(), hash));
         Ok(())

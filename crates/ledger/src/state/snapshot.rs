@@ -25,6 +25,7 @@ pub struct Snapshot {
     pub header: Header,
     /// The precommits that make it final.
     pub certificate: Certificate,
+    first_slot: Slot,
     listed: Vec<Entry>,
     cores: Vec<(Slot, Frontier)>,
     marks: RetentionMarks,
@@ -40,6 +41,7 @@ impl State {
         Snapshot {
             header: *header,
             certificate,
+            first_slot: self.overview.first_slot,
             listed: listed.to_vec(),
             cores: cores
                 .iter()
@@ -128,6 +130,7 @@ impl Snapshot {
         let mut overview = Overview {
             header: self.header,
             hash: Default::default(),
+            first_slot: self.first_slot,
             listed: self.listed[..].into(),
             cores: self.cores.iter().map(load_core).collect(),
             entries_hash: entries.update_hash(SetHash::default(), &changes),

@@ -4,6 +4,8 @@
 //! 2. **Drop.** It is dropped if its slot is settled at the parent and two thirds deny it.
 //! 3. **Close.** A core's slot closes if two thirds seal it, or if its retention ends.
 //! 4. **Register.** A block may list any pending entry, and a new one whose slot is open and has begun.
+//! 5. **Deletion.** If more than a third state that an earlier release has deleted data of complete
+//!    slots, `complete_start` advances to the oldest slot that the block's time retains.
 
 use std::{collections::BTreeSet, ops::RangeInclusive, sync::Arc, time::Duration};
 
@@ -106,17 +108,25 @@ impl State {
             return Err(BlockError::Time);
         }
         let mut overview = self.overview.clone();
-        let retained_start = overview.marks.advance(parameters, running_ms, time_ms);
+        let [retained_start, history_start] =
+            overview.marks.advance(parameters, running_ms, time_ms);
         overview.header = Header {
             height: parent.height + 1,
             parent_hash: self.hash(),
             time_ms,
             running_ms,
             retained_start: retained_start.max(parent.retained_start),
+            history_start: history_start.max(parent.history_start),
             voter_epoch: self.overview.get_next_voter_epoch(parameters),
             ..*parent
         };
+        let slot = parameters.get_slot(Duration::from_millis(time_ms));
+        overview.first_slot = overview.first_slot.min(slot);
         let tally = self.tally_statements(&body.statements);
+        if tally.has_deleted {
+            overview.header.complete_start =
+                parent.complete_start.max(parameters.get_oldest_retained_anchor(slot));
+        }
         let transition = Transition { overview, changes: Changes::new(), events: Vec::new() };
         let mut draft = Draft { parent: self, transition, body };
         draft.decide_entries(&tally.claims);
@@ -127,7 +137,15 @@ impl State {
     }
 
     pub(crate) fn tally_statements(&self, groups: &[StatementGroup]) -> Tally {
-        Tally::new(groups, self.parameters(), self.overview.listed.len(), self.get_settled_end())
+        let statements = groups
+            .iter()
+            .map(|group| (&group.statement, group.signatures.iterate_signers().count()));
+        Tally::new(
+            statements,
+            self.parameters(),
+            self.overview.listed.len(),
+            self.get_settled_end(),
+        )
     }
 
     fn check_statement_limits(&self, groups: &[StatementGroup]) -> Result<(), BlockError> {

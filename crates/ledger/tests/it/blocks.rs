@@ -10,9 +10,8 @@ use coreguard_ledger::{
 use coreguard_protocol::{
     Hash, Public, RecordList, ScheduleRecord, Signature, Slot, ValIndex,
     codec::{self, Encode},
+    extend_chain_hash,
 };
-
-use sha2::{Digest, Sha256};
 
 use crate::fixture::{
     Fixture, SLOT_MS, commit_transition, create_block, create_entry, create_seed, extend_state,
@@ -38,6 +37,7 @@ fn create_group(
         claims: state.get_listed_entries().iter().map(|_| claim).collect(),
         lagging_cores: (0..state.parameters().core_count()).map(|core| core == 0).collect(),
         sealed_end,
+        has_deleted: false,
     };
     let message = (b"coreguard_ledger_statement", state.hash(), &statement).encode();
     StatementGroup { statement, signatures: sign_message(&message, indices) }
@@ -236,12 +236,11 @@ fn snapshot_with_any_altered_byte_is_refused() {
 #[test]
 fn snapshot_with_a_huge_roster_is_refused() {
     let fixture = Fixture::new(6, 1 << 20);
-    let (bytes, base_hash) = (create_snapshot(&fixture).1.encode(), fixture.network.id());
+    let (bytes, base_hash) = (create_snapshot(&fixture).1.encode(), fixture.origin.base_hash);
     let encode_window = |records: &[ScheduleRecord]| {
         let mut chain_hash = base_hash;
         let records = Vec::from_iter(records.iter().map(|record| {
-            let record_hash: Hash = Sha256::digest(record.encode()).into();
-            chain_hash = Sha256::digest((chain_hash, record_hash).encode()).into();
+            chain_hash = extend_chain_hash(&chain_hash, &record.compute_hash());
             (record, chain_hash)
         }));
         (base_hash, records).encode()
@@ -325,6 +324,41 @@ fn known_loss_is_neither_denied_nor_sealed() {
         holdings.set_registered_end(ANCHOR_SLOT + 1);
     };
     assert_eq!(summarize_statement(&add_checked_loss), (Claim::Unknown, false));
+}
+
+#[test]
+fn deleted_slot_is_sealed_only_after_more_than_a_third_have_stated_a_deletion() {
+    let fixture = Fixture::new(9, 50);
+    let entry = create_entry(0, ANCHOR_SLOT, 0);
+    let state = fixture.create_state(ANCHOR_SLOT, Body { entries: vec![entry], ..Body::default() });
+    // The running time counts at most eight slots of this step.
+    let state = extend_state(&state, 1_000, Body { entries: vec![entry], ..Body::default() });
+    let state = state.unwrap();
+    assert!(state.header().get_complete_start() <= ANCHOR_SLOT);
+    let draft_statement = |state: &State| {
+        let mut holdings = Holdings::default();
+        holdings.set_term_start(0);
+        holdings.set_deleted_end(900);
+        holdings.finish_scan([], Slot::MAX);
+        holdings.draft_statement(state).complete(|_| Some(false))
+    };
+    let statement = draft_statement(&state);
+    assert!(statement.claims.iterate_values().eq([Claim::Unknown]));
+    assert!(statement.lagging_cores.iterate_values().all(|is_lagging| is_lagging));
+    assert_eq!((statement.sealed_end, statement.has_deleted), (0, true));
+
+    let message = (b"coreguard_ledger_statement", state.hash(), &statement).encode();
+    let apply_statements = |count| {
+        let signatures = sign_message(&message, 0..count);
+        apply_groups(&state, vec![StatementGroup { statement: statement.clone(), signatures }])
+    };
+    let threshold = state.parameters().confirmation_threshold() as ValIndex;
+    let [unchanged, advanced] = [threshold - 1, threshold].map(|n| apply_statements(n).unwrap());
+    assert_eq!(unchanged.header().complete_start, state.header().complete_start);
+    let expected_start = state.parameters().get_oldest_retained_anchor(1_000);
+    assert_eq!(advanced.header().complete_start, expected_start);
+    let statement = draft_statement(&advanced);
+    assert!(!statement.has_deleted && !statement.lagging_cores.iterate_values().any(|each| each));
 }
 
 #[test]

@@ -3,9 +3,9 @@
 use std::{collections::VecDeque, ops::Range, time::Duration};
 
 use coreguard_ledger::{
-    CertifiedBlock, Envelope, MAX_LISTED_ENTRIES, Message, Recipient, Status, VoterSignature,
+    CertifiedBlock, Envelope, MAX_LISTED_ENTRIES, Message, Recipient, State, Status, VoterSignature,
 };
-use coreguard_protocol::{CoreIndex, Slot, ValIndex};
+use coreguard_protocol::{CoreIndex, Slot, ValIndex, codec::Encode};
 
 use crate::{
     fixture::{Fixture, SLOT_MS, create_entry},
@@ -103,6 +103,70 @@ fn invalid_bls_vote_is_left_out_of_the_certificate() {
     }
 }
 
+/// A leader names each voter whose BLS signature has cost it pairing checks.
+#[test]
+fn invalid_bls_votes_are_checked_at_only_one_height() {
+    let mut cluster = Cluster::new(15, 1 << 20, true);
+    cluster.finalize_block(|_, _| {});
+    let mut stale_signature = None;
+    cluster.finalize_block(|_, message| {
+        if let Message::Vote(_, signature) = message {
+            stale_signature = Some(signature.clone());
+        }
+    });
+    let mut check_counts = [0; 15];
+    for _ in 0..20 {
+        let block = cluster.finalize_block(|index, message| match message {
+            Message::Vote(_, signature) if index < 4 => {
+                *signature = stale_signature.clone().unwrap()
+            }
+            Message::Contribution(contribution) if index < 4 => {
+                contribution.statement.common_signature = stale_signature.clone().unwrap();
+            }
+            Message::Suspects(indices) => {
+                indices.iter().for_each(|&index| check_counts[usize::from(index)] += 1);
+            }
+            _ => {}
+        });
+        assert_eq!(block.certificate.ballot.round, 0);
+    }
+    // A liar that leads a height signs its own certificates validly, and is then checked again.
+    let (liar_counts, other_counts) = check_counts.split_at(4);
+    assert!(liar_counts.iter().all(|count| (1..=5).contains(count)), "{check_counts:?}");
+    assert_eq!(other_counts, [0; 11]);
+}
+
+/// A contract cannot count an Ed25519 signature.
+#[test]
+fn voter_without_a_bls_key_is_left_out_of_the_precommits() {
+    let mut cluster = Cluster::new(15, 1 << 20, true);
+    let node = &mut cluster.nodes[0];
+    *node = Node::new(&cluster.fixture, 0, false);
+    node.replica.advance(&node.host);
+    node.confirm_head();
+    cluster.finalize_block(|_, _| {});
+    for _ in 0..15 {
+        assert_eq!(cluster.finalize_block(|_, _| {}).certificate.signatures.individual, []);
+    }
+}
+
+#[test]
+fn false_suspicion_halts_no_round() {
+    let mut cluster = Cluster::new(15, 1 << 20, true);
+    cluster.finalize_block(|_, _| {});
+    let head = cluster.nodes[0].read_state(State::clone);
+    for node in &mut cluster.nodes {
+        for secret in &cluster.fixture.secrets {
+            let message = Message::Suspects((0..100).collect());
+            let envelope = Envelope { position: head.header().get_position(), message };
+            node.replica.handle_message(&node.host, secret.public(), envelope);
+        }
+    }
+    let start = cluster.now;
+    (0..5).for_each(|_| assert_eq!(cluster.finalize_block(|_, _| {}).certificate.ballot.round, 0));
+    assert!(cluster.now - start <= Duration::from_secs(7), "{:?}", cluster.now - start);
+}
+
 #[test]
 fn flood_and_backlog_do_not_delay_a_new_report() {
     let mut cluster = Cluster::new(9, 1 << 20, false);
@@ -141,4 +205,21 @@ fn slewed_clocks_do_not_shorten_retention() {
     let lifetime = cluster.fixture.network.parameters().get_expiry_slot(0);
     let elapsed = cluster.now.as_secs() as Slot;
     assert!((lifetime..lifetime + 8).contains(&elapsed), "{elapsed} s, not {lifetime} s");
+}
+
+#[test]
+fn proposal_names_each_held_entry_by_about_four_bytes() {
+    let mut cluster = Cluster::new(6, 1 << 20, true);
+    cluster.finalize_block(|_, _| {});
+    for (core, anchor_slot) in [(0, START_SLOT), (0, START_SLOT - 2), (1, START_SLOT - 1)] {
+        cluster.store_shards(core, anchor_slot, 0..200);
+    }
+    let mut proposal_len = 0;
+    let block = cluster.finalize_block(|_, message| match message {
+        Message::Proposal(proposal) => proposal_len = proposal.encoded_size(),
+        Message::GetEntries(..) | Message::GetBlock(_) => panic!("a voter lacks an entry"),
+        _ => {}
+    });
+    assert_eq!(block.block.body.entries.len(), 600);
+    assert!(proposal_len < 4 * 600 + 600, "the proposal has {proposal_len} bytes");
 }

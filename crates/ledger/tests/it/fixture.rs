@@ -60,7 +60,13 @@ impl Fixture {
         let authority = create_seed(u16::MAX).derive_signing_key().public();
         Self {
             network: Network::new(parameters, authority, record.clone()).unwrap().into(),
-            origin: Origin { record, authority, retention_time_ms: 0 },
+            origin: Origin {
+                record,
+                base_hash: [0; 32],
+                authority,
+                retention_time_ms: 0,
+                complete_start: 0,
+            },
             secrets: Vec::from_iter(
                 (0..validator_count).map(|index| VoterSecret::new(&create_seed(index))),
             ),
@@ -103,7 +109,7 @@ pub fn sign_message(message: &[u8], indices: Range<ValIndex>) -> Signatures {
 
 /// Returns `ballot` with the signatures of the first `signer_count` validators.
 pub fn certify_ballot(ballot: Ballot, signer_count: ValIndex) -> Certificate {
-    let message = (b"coreguard_ledger_vote", ballot).encode();
+    let message = (b"coreguard_ledger_ballot", ballot).encode();
     Certificate { ballot, signatures: sign_message(&message, 0..signer_count) }
 }
 

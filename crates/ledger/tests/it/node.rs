@@ -2,9 +2,9 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use coreguard_ledger::{Effects, Entry, Host, Origin, Record, Replica, State, View};
+use coreguard_ledger::{Effects, Entry, Holdings, Host, Origin, Record, Replica, State, View};
 use coreguard_protocol::{
-    EpochIndex, Public, RecordList, Slot, ValIndex,
+    EpochIndex, Public, RecordList, ScheduleRecord, Slot, ValIndex,
     codec::{self, Encode},
 };
 
@@ -37,6 +37,10 @@ impl Host for TestHost {
 
     fn get_records(&self, _: EpochIndex, _: usize) -> RecordList {
         RecordList::default()
+    }
+
+    fn has_other_record(&self, _: &ScheduleRecord) -> bool {
+        false
     }
 
     fn find_shard(&self, entry: &Entry) -> Option<bool> {
@@ -75,6 +79,13 @@ impl Node {
         (self.view, self.replica) =
             create_replica(fixture, self.index, self.uses_bls_key, &self.log);
         self.view.holdings.lock().finish_scan(self.host.shards.iter().copied(), Slot::MAX);
+    }
+
+    /// Repeats the scan if a snapshot requires that, as a validator does. It seals no slot until then.
+    pub fn scan_shards(&self) {
+        if self.view.with_holdings(Holdings::begin_scan).flatten().is_some() {
+            self.view.holdings.lock().finish_scan(self.host.shards.iter().copied(), Slot::MAX);
+        }
     }
 
     pub fn read_state<T>(&self, read: impl FnOnce(&State) -> T) -> T {

@@ -3,8 +3,9 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use coreguard_ledger::{
-    Ballot, Block, BlockError, Body, Certificate, CertifiedBlock, Contribution, Effects, Envelope,
-    Message, Position, Proposal, Recipient, Round, SignedStatement, State, Statement, Subject,
+    Ballot, Block, BlockError, Body, Certificate, CertifiedBlock, Claim, Contribution, Effects,
+    Envelope, Message, Position, Proposal, Recipient, Round, SignedStatement, State, Statement,
+    Subject,
 };
 use coreguard_protocol::{Hash, Public, ValIndex};
 
@@ -147,6 +148,7 @@ impl Script {
             claims: [].into_iter().collect(),
             lagging_cores: [false; 2].into_iter().collect(),
             sealed_end: 0,
+            has_deleted: false,
         };
         let secret = &self.fixture.secrets[usize::from(index)];
         let statement = SignedStatement::new(statement, &self.head.hash(), secret, false);
@@ -348,5 +350,60 @@ fn early_message_is_kept_only_if_it_is_short() {
         script.node.replica.import_block(next).unwrap();
         script.advance_time(Duration::ZERO);
         assert_eq!(script.node.replica.get_round(), Round::from(is_kept));
+    }
+}
+
+#[test]
+fn voter_signs_only_a_common_statement_that_its_own_implies() {
+    let is_signed = |sender, claim, sealed_end| {
+        let mut script = Script::new();
+        script.node.store_shard(create_entry(0, 50, 1));
+        let body = Body { entries: vec![create_entry(1, 50, 0)], ..Body::default() };
+        let block = finalize_block(create_block(&script.head, HEAD_TIME_MS, body), QUORUM);
+        script.node.replica.import_block(block).unwrap();
+        script.head = script.node.read_state(State::clone);
+        script.send_certificate(0, script.create_certificate(1, Subject::RoundChange(0)));
+        let statement = Statement {
+            claims: [claim].into_iter().collect(),
+            lagging_cores: [true, false].into_iter().collect(),
+            sealed_end,
+            has_deleted: false,
+        };
+        let effects = script.send_message(sender, Message::GetSignature(statement.into()));
+        effects.messages.iter().any(|(_, reply)| matches!(reply.message, Message::Signature(_)))
+    };
+    assert!(is_signed(0, Claim::Denied, 50) && is_signed(0, Claim::Unknown, 0));
+    assert!(!is_signed(0, Claim::Held, 50) && !is_signed(0, Claim::Denied, 51));
+    assert!(!is_signed(1, Claim::Denied, 50));
+}
+
+#[test]
+fn voter_seals_nothing_after_a_snapshot_until_it_has_scanned_its_store_again() {
+    let (mut script, mut source) = (Script::new(), Script::new());
+    source.node.replica.import_block(finalize_block(source.blocks[0].clone(), QUORUM)).unwrap();
+    let snapshot = source.node.replica.create_snapshot().unwrap();
+    let roster = script.fixture.origin.record.roster.clone();
+    script.node.replica.import_snapshot(snapshot, roster).unwrap();
+    let (head, mut holdings) =
+        (script.node.read_state(State::clone), script.node.view.holdings.lock());
+    // This scan has begun on the earlier head.
+    holdings.finish_scan([], u32::MAX);
+    for is_lagging in [true, false] {
+        let statement = holdings.draft_statement(&head).complete(|_| None);
+        assert!(statement.lagging_cores.iterate_values().eq([is_lagging; 2]));
+        holdings.begin_scan(&head);
+        holdings.finish_scan([], u32::MAX);
+    }
+}
+
+#[test]
+fn certificate_of_an_earlier_forger_is_checked_again_after_a_timeout() {
+    let mut script = Script::new();
+    let valid = script.create_certificate(1, Subject::RoundChange(0));
+    script.send_certificate(1, certify_ballot(valid.ballot, QUORUM - 1));
+    for expected_round in [0, 1] {
+        script.send_certificate(1, valid.clone());
+        assert_eq!(script.node.replica.get_round(), expected_round);
+        script.advance_time(Duration::from_secs(10));
     }
 }

@@ -225,6 +225,7 @@ impl<'a> Run<'a> {
             Some(snapshot) => {
                 let roster = self.fixture.origin.record.roster.clone();
                 node.replica.import_snapshot(snapshot, roster).unwrap();
+                node.scan_shards();
             }
             None => {
                 for height in node.replica.get_position().height + 1..=end {

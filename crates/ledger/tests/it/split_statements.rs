@@ -1,12 +1,12 @@
-//! One real leader among 1,023 voters, to which colluding guarantors have sent different reports.
+//! One real leader among 1,023 voters, which hold different shards.
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 use coreguard_ledger::{
-    Ballot, Body, Claim, Contribution, Entry, Envelope, Height, Message, SignedStatement, State,
-    Statement, Status, Subject,
+    Ballot, Block, Body, Claim, Contribution, Entry, Envelope, Height, Message, SignedStatement,
+    State, Statement, Status, Subject,
 };
-use coreguard_protocol::ValIndex;
+use coreguard_protocol::{ValIndex, codec::Encode};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -17,10 +17,17 @@ use crate::{
 
 const QUORUM: ValIndex = 683;
 const FLOODED_CORE_COUNT: u16 = 8;
+const LATE_CORES: Range<u16> = 200..260;
 
 /// Makes `node` lead a round, and finalizes its proposal. Each report of a flooded core has reached a
-/// random quarter of the voters, and each other report has reached all.
-fn lead_round(fixture: &Fixture, node: &mut Node, rng: &mut ChaCha8Rng) {
+/// random quarter of the voters, each one of `LATE_CORES` 95%, and each other one all. The first
+/// `silent_count` voters do not sign a common statement.
+fn lead_round(
+    fixture: &Fixture,
+    node: &mut Node,
+    rng: &mut ChaCha8Rng,
+    silent_count: usize,
+) -> Block {
     let head = node.read_state(State::clone);
     let send_message = |node: &mut Node, index: usize, message| {
         let envelope = Envelope { position: head.header().get_position(), message };
@@ -28,16 +35,22 @@ fn lead_round(fixture: &Fixture, node: &mut Node, rng: &mut ChaCha8Rng) {
     };
     let ballot = Ballot { parent_hash: head.hash(), round: 1, subject: Subject::RoundChange(0) };
     send_message(node, 1, Message::Certificate(certify_ballot(ballot, QUORUM).into()));
+    let mut statements = Vec::new();
     for (index, secret) in fixture.secrets.iter().enumerate().skip(1) {
         let draw_claim = |entry: &Entry| {
-            let is_held = entry.core >= FLOODED_CORE_COUNT || rng.random_bool(0.25);
+            let is_held = match entry.core {
+                ..FLOODED_CORE_COUNT => rng.random_bool(0.25),
+                core => !LATE_CORES.contains(&core) || rng.random_bool(0.95),
+            };
             if is_held { Claim::Held } else { Claim::Denied }
         };
         let statement = Statement {
             claims: head.get_listed_entries().iter().map(draw_claim).collect(),
             lagging_cores: (0..head.parameters().core_count()).map(|_| false).collect(),
             sealed_end: 0,
+            has_deleted: false,
         };
+        statements.push((index, statement.clone()));
         let statement = SignedStatement::new(statement, &head.hash(), secret, false);
         let contribution =
             Contribution { round: 1, statement, lock: None, entries: Vec::new(), key: None };
@@ -48,7 +61,19 @@ fn lead_round(fixture: &Fixture, node: &mut Node, rng: &mut ChaCha8Rng) {
         node.replica.advance(&node.host);
         node.replica.take_effects().messages.into_iter().map(|(_, envelope)| envelope.message)
     };
-    let hash = take_messages(node).find_map(|message| match message {
+    let mut messages = Vec::from_iter(take_messages(node));
+    if let Some(Message::GetSignature(common)) = messages.last() {
+        for (index, statement) in statements.into_iter().skip(silent_count) {
+            if statement.implies(common, &head) {
+                let secret = &fixture.secrets[index];
+                let signed = SignedStatement::new(*common.clone(), &head.hash(), secret, false);
+                send_message(node, index, Message::Signature(signed.common_signature));
+            }
+        }
+        node.host.monotonic_time += Duration::from_secs(1);
+        messages = Vec::from_iter(take_messages(node));
+    }
+    let hash = messages.into_iter().find_map(|message| match message {
         Message::Proposal(proposal) => Some(proposal.block.header.compute_hash()),
         _ => None,
     });
@@ -59,16 +84,25 @@ fn lead_round(fixture: &Fixture, node: &mut Node, rng: &mut ChaCha8Rng) {
     });
     let block = block.unwrap();
     head.apply_block(&block.block).unwrap();
-    node.replica.import_block(block).unwrap();
+    node.replica.import_block(block.clone()).unwrap();
+    block.block.clone()
 }
 
 /// Returns a leader whose head at `height` lists a flood and the returned entry.
 fn create_leader(fixture: &Fixture, height: Height) -> (Node, Entry) {
-    let mut node = Node::new(fixture, 0, false);
-    node.replica.advance(&node.host);
     let entry = create_entry(FLOODED_CORE_COUNT, 100, 0);
     let flood = (0..FLOODED_CORE_COUNT).flat_map(|core| (0..64).map(move |n| (core, n)));
     let entries = flood.map(|(core, number)| create_entry(core, 100, number)).chain([entry]);
+    (create_listing_leader(fixture, height, entries), entry)
+}
+
+fn create_listing_leader(
+    fixture: &Fixture,
+    height: Height,
+    entries: impl Iterator<Item = Entry> + Clone,
+) -> Node {
+    let mut node = Node::new(fixture, 0, false);
+    node.replica.advance(&node.host);
     for block_height in 1..=height {
         let origin = (block_height == 1).then(|| fixture.origin.clone());
         let entries = entries.clone().filter(|_| block_height == height).collect();
@@ -77,7 +111,7 @@ fn create_leader(fixture: &Fixture, height: Height) -> (Node, Entry) {
         node.replica.import_block(finalize_block(block, QUORUM)).unwrap();
     }
     node.confirm_head();
-    (node, entry)
+    node
 }
 
 #[test]
@@ -85,7 +119,7 @@ fn every_second_block_lists_new_reports_although_statements_exceed_it() {
     let fixture = Fixture::new(1_023, 1 << 20);
     let ((mut node, _), entry) = (create_leader(&fixture, 2), create_entry(100, 200, 0));
     node.store_shard(entry);
-    lead_round(&fixture, &mut node, &mut ChaCha8Rng::seed_from_u64(0));
+    lead_round(&fixture, &mut node, &mut ChaCha8Rng::seed_from_u64(0), 1_023);
     assert_eq!(node.read_state(|state| state.get_status(&entry)), Status::Pending);
 }
 
@@ -93,11 +127,46 @@ fn every_second_block_lists_new_reports_although_statements_exceed_it() {
 fn entries_are_decided_although_a_quorum_of_statements_exceeds_a_block() {
     let (fixture, rng) = (Fixture::new(1_023, 1 << 20), &mut ChaCha8Rng::seed_from_u64(0));
     let (mut node, entry) = create_leader(&fixture, 1);
-    lead_round(&fixture, &mut node, rng);
+    lead_round(&fixture, &mut node, rng, 1_023);
     assert_eq!(node.read_state(|state| state.get_status(&entry)), Status::Pending);
-    lead_round(&fixture, &mut node, rng);
+    lead_round(&fixture, &mut node, rng, 1_023);
     let head = node.read_state(State::clone);
     assert_eq!(head.get_status(&entry), Status::Closed);
     assert_eq!(head.get_core_summary(entry.core).event_count, 1);
     assert!(head.count_pending_entries() <= 512 - 64 && head.header().closed_end > 100);
+}
+
+#[test]
+fn flood_to_different_voters_delays_no_other_core() {
+    let (fixture, rng) = (Fixture::new(1_023, 1 << 20), &mut ChaCha8Rng::seed_from_u64(0));
+    let (mut node, mut listed_entry) = create_leader(&fixture, 1);
+    for number in 1..=4 {
+        let new_entry = create_entry(100, 200, number);
+        node.store_shard(new_entry);
+        let old_count = node.read_state(State::count_pending_entries);
+        let statements = lead_round(&fixture, &mut node, rng, 2).body.statements;
+        let head = node.read_state(State::clone);
+        assert!(statements.len() <= 2 && statements[0].statement.encoded_size() < 64);
+        assert!(matches!(head.get_status(&listed_entry), Status::Certified | Status::Closed));
+        assert_eq!(head.get_status(&new_entry), Status::Pending);
+        assert!(head.count_pending_entries() <= old_count && head.header().closed_end > 100);
+        listed_entry = new_entry;
+    }
+    assert!(node.read_state(State::count_pending_entries) <= 512 - 2);
+}
+
+#[test]
+fn late_shards_of_many_cores_delay_only_their_own_entries_and_by_one_block() {
+    let (fixture, rng) = (Fixture::new(1_023, 1 << 20), &mut ChaCha8Rng::seed_from_u64(0));
+    let create_entries = |cores: Range<u16>| cores.map(|core| create_entry(core, 200, 0));
+    let count_certified = |node: &Node, cores| {
+        let statuses = create_entries(cores).map(|entry| node.read_state(|s| s.get_status(&entry)));
+        statuses.filter(|&status| status == Status::Certified).count()
+    };
+    let mut node = create_listing_leader(&fixture, 1, create_entries(100..LATE_CORES.end));
+    node.store_shard(create_entry(99, 200, 0));
+    assert_eq!(lead_round(&fixture, &mut node, rng, 2).body.statements.len(), 1);
+    assert_eq!(count_certified(&node, 100..200), 100);
+    lead_round(&fixture, &mut node, rng, 2);
+    assert_eq!(count_certified(&node, LATE_CORES), LATE_CORES.len());
 }

@@ -7,6 +7,7 @@
 //! detection and congestion control. See `journal/batch-streams.md`.
 
 mod blocks;
+mod calls;
 mod cipher;
 mod received;
 mod wire;
@@ -20,9 +21,11 @@ use quinn_proto::{Side, StreamId};
 
 pub(crate) use self::{
     blocks::{BlockRange, BlockReader, BlockWriter, MAX_STREAM_LEN},
-    wire::{Abort, Ack, BlockInfo, Frame, Header, is_batch_datagram},
+    calls::{MAX_REPLY_LEN, MAX_REQUEST_LEN, SentCall},
+    wire::{Abort, Ack, BlockInfo, Frame, Header, RequestInfo, is_batch_datagram, is_call_payload},
 };
 use self::{
+    calls::Calls,
     cipher::{Cipher, TAG_LEN},
     received::ReceivedBatches,
     wire::{
@@ -91,6 +94,8 @@ pub(crate) struct Session {
     sent: VecDeque<SentBatch>,
     received: ReceivedBatches,
     black_hole_at: Option<Instant>,
+    /// Present if both ends support calls.
+    pub calls: Option<Calls>,
     /// The round-trip time of the latest batch. quinn's estimate has no samples of those.
     pub latest_rtt: Duration,
     /// Whether the peer is known to have completed the handshake, and so has the session too.
@@ -104,7 +109,7 @@ pub(crate) struct Session {
 
 impl Session {
     /// Derives the IDs and keys from a completed handshake.
-    pub fn new(secrets: &BatchSecrets, side: Side) -> Option<Self> {
+    pub fn new(secrets: &BatchSecrets, side: Side, has_calls: bool) -> Option<Self> {
         let split_secret = |sender: Side| {
             let material = &secrets[sender as usize];
             let id = u64::from_be_bytes(*material.first_chunk()?) & SESSION_ID_MASK;
@@ -124,6 +129,7 @@ impl Session {
             sent: VecDeque::new(),
             received: ReceivedBatches::default(),
             black_hole_at: None,
+            calls: has_calls.then(Calls::default),
             latest_rtt: Duration::ZERO,
             is_confirmed: side.is_server(),
             opened_counts: [0; 2],

@@ -15,6 +15,8 @@ pub(super) const DATA_PREFIX_LEN: usize = 12;
 pub(super) const MAX_CONTROL_FRAME_LEN: usize = 17;
 /// The bits of [`Ack::received_mask`].
 pub(super) const MAX_DATAGRAM_COUNT: usize = 64;
+/// The bytes of a [`Frame::Request`] that precede its content.
+pub(super) const REQUEST_PREFIX_LEN: usize = 10;
 const OFFSET_LEN: usize = 3;
 
 const DATA: u8 = 0;
@@ -23,10 +25,20 @@ const ACK: u8 = 2;
 const QUERY: u8 = 3;
 const RESET: u8 = 4;
 const STOP: u8 = 5;
+const REQUEST: u8 = 6;
+const REPLY: u8 = 7;
+const REFUSAL: u8 = 8;
 
 /// Returns whether `datagram` belongs to a batch, and not to QUIC.
 pub(crate) fn is_batch_datagram(datagram: &[u8]) -> bool {
     datagram.first().is_some_and(|byte| byte >> 6 == 0)
+}
+
+/// Returns whether `frames` is a single frame of a call.
+pub(crate) fn is_call_payload(mut frames: &[u8]) -> bool {
+    matches!(frames.first(), Some(&(REQUEST | REPLY | REFUSAL)))
+        && Frame::decode(&mut frames).is_some()
+        && frames.is_empty()
 }
 
 /// The cleartext start of a datagram, which is also its nonce.
@@ -73,6 +85,29 @@ pub(crate) enum Frame<'a> {
     /// Asks for the [`Ack`] of the batch with this number.
     Query(u32),
     Abort(Abort),
+    /// Part of a call's request. It extends to the end of the datagram.
+    Request {
+        request: RequestInfo,
+        offset: usize,
+        content: &'a [u8],
+    },
+    /// The whole reply to a call. It extends to the end of the datagram.
+    Reply {
+        call_id: u32,
+        content: &'a [u8],
+    },
+    Refusal {
+        call_id: u32,
+        code: u64,
+    },
+}
+
+/// What every datagram of a request repeats.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct RequestInfo {
+    pub call_id: u32,
+    pub kind: u8,
+    pub len: u16,
 }
 
 /// What every datagram of a block repeats, so that any of them can arrive first.
@@ -127,6 +162,16 @@ impl<'a> Frame<'a> {
                 let code = VarInt::from_u64(input.try_get_u64().ok()?).ok()?;
                 Self::Abort(Abort { stream_id, is_stop: kind == STOP, code })
             }
+            REQUEST => {
+                let (kind, len) = (input.try_get_u8().ok()?, input.try_get_u16().ok()?);
+                let request = RequestInfo { call_id: subject, kind, len };
+                let offset = usize::from(input.try_get_u16().ok()?);
+                let content = std::mem::take(input);
+                let is_within_request = offset + content.len() <= len.into();
+                is_within_request.then_some(Self::Request { request, offset, content })?
+            }
+            REPLY => Self::Reply { call_id: subject, content: std::mem::take(input) },
+            REFUSAL => Self::Refusal { call_id: subject, code: input.try_get_u64().ok()? },
             _ => return None,
         })
     }
@@ -153,6 +198,21 @@ impl<'a> Frame<'a> {
             Self::Abort(Abort { stream_id, is_stop, code }) => {
                 put_start(if is_stop { STOP } else { RESET }, stream_id.into());
                 output.put_u64(code.into());
+            }
+            Self::Request { request, offset, content } => {
+                put_start(REQUEST, request.call_id.into());
+                output.put_u8(request.kind);
+                output.put_u16(request.len);
+                output.put_u16(offset as u16);
+                output.put_slice(content);
+            }
+            Self::Reply { call_id, content } => {
+                put_start(REPLY, call_id.into());
+                output.put_slice(content);
+            }
+            Self::Refusal { call_id, code } => {
+                put_start(REFUSAL, call_id.into());
+                output.put_u64(code);
             }
         }
     }

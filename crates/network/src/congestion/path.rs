@@ -123,6 +123,12 @@ impl Path {
         self.0.state.lock().latest_rtt
     }
 
+    /// Returns the bytes per second that the path is believed to carry.
+    pub fn get_rate(&self) -> f64 {
+        let state = self.0.state.lock();
+        state.rate.unwrap_or(state.link_rate)
+    }
+
     pub fn get_min_rtt(&self) -> Duration {
         self.0.state.lock().min_rtt.get_value()
     }

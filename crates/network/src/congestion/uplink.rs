@@ -92,6 +92,18 @@ impl Uplink {
         self.pacer.get_rate()
     }
 
+    /// Returns the lower of that and the window's rate.
+    pub fn get_allowed_rate(&self) -> f64 {
+        self.rate.min(self.pacer.get_rate())
+    }
+
+    /// Charges transmitted bytes that will cause no feedback.
+    pub fn record_unacknowledged(&mut self, byte_count: usize, now: Instant) {
+        let window_duration = Duration::from_secs_f64(byte_count as f64 / self.rate);
+        // No queue will show, so they get no rate beyond the proven one.
+        self.pacer.record_sent(byte_count, Duration::MAX, window_duration, now);
+    }
+
     /// Returns when to try again, or `None` if waiting data may be sent now. Feedback may end the
     /// delay earlier.
     pub fn poll_delay(&mut self, now: Instant) -> Option<Instant> {

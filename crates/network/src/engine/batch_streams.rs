@@ -4,6 +4,7 @@
 
 use std::{collections::hash_map::Entry, time::Instant};
 
+use bytes::Bytes;
 use quinn_proto::{Dir, Side, StreamId, Transmit};
 
 use super::{
@@ -13,8 +14,9 @@ use super::{
     get_now,
 };
 use crate::{
-    Error, TrafficClass,
-    batch::{Abort, Ack, BlockInfo, Frame, Header, Session},
+    CallOutcome, Error, TrafficClass,
+    batch::{Abort, Ack, BlockInfo, Frame, Header, Session, is_call_payload},
+    tls::Handshake,
 };
 
 /// With this many batch streams of its own on a connection, an endpoint opens QUIC streams.
@@ -32,13 +34,30 @@ impl Connection {
     pub fn open_batch_stream(&mut self, now: Instant) -> Option<StreamId> {
         let side = self.quic.side();
         let has_room = self.count_batch_streams(side) < MAX_LOCAL_STREAMS;
-        let session = self.session.as_mut()?;
-        session.is_confirmed =
-            session.is_confirmed || self.quic.stats().frame_rx.handshake_done > 0;
-        (has_room && session.is_confirmed && !session.suspects_black_hole(now)).then(|| {
+        let session = self.get_usable_session(now)?;
+        has_room.then(|| {
             session.opened_counts[side as usize] += 1;
             StreamId::new(side, Dir::Uni, session.opened_counts[side as usize] - 1)
         })
+    }
+
+    /// Returns the session, if the peer has it too and the path carries its datagrams.
+    pub fn get_usable_session(&mut self, now: Instant) -> Option<&mut Session> {
+        let session = self.session.as_deref_mut()?;
+        session.is_confirmed =
+            session.is_confirmed || self.quic.stats().frame_rx.handshake_done > 0;
+        (session.is_confirmed && !session.suspects_black_hole(now)).then_some(session)
+    }
+
+    /// Describes the session's datagrams of `datagram_len` bytes in `buffer`.
+    pub fn describe_datagrams(&self, buffer: &[u8], datagram_len: usize) -> Transmit {
+        Transmit {
+            destination: self.quic.remote_address(),
+            ecn: None,
+            size: buffer.len(),
+            segment_size: (buffer.len() > datagram_len).then_some(datagram_len),
+            src_ip: self.quic.local_ip(),
+        }
     }
 
     /// Counts the streams of `initiator`. An abort counts until it is acknowledged, which bounds
@@ -86,13 +105,7 @@ impl Connection {
             self.path.record_batch(buffer.len() as u64, now);
             self.liveness.expect_batch_acknowledgement(now);
         }
-        Some(Transmit {
-            destination: self.quic.remote_address(),
-            ecn: None,
-            size: buffer.len(),
-            segment_size: (buffer.len() > datagram_len).then_some(datagram_len),
-            src_ip: self.quic.local_ip(),
-        })
+        Some(self.describe_datagrams(buffer, datagram_len))
     }
 }
 
@@ -100,9 +113,12 @@ impl Engine {
     /// Creates the session of a connection whose handshake has agreed on one.
     pub(super) fn start_session(&mut self, key: ConnectionKey, now: Instant) {
         let connection = &mut self.connections[key];
-        let secrets = connection.get_handshake().and_then(|handshake| handshake.batch_secrets);
-        let Some(secrets) = secrets.filter(|_| connection.error.is_none()) else { return };
-        if let Some(session) = Session::new(&secrets, connection.quic.side())
+        let Some(Handshake { batch_secrets: Some(secrets), has_calls, .. }) =
+            connection.get_handshake().filter(|_| connection.error.is_none())
+        else {
+            return;
+        };
+        if let Some(session) = Session::new(&secrets, connection.quic.side(), has_calls)
             && let Entry::Vacant(entry) = self.session_keys.entry(session.local_id)
         {
             entry.insert(key);
@@ -135,10 +151,24 @@ impl Engine {
         let header = Header::decode(datagram)?;
         let key = *self.session_keys.get(&header.session_id)?;
         let mut frames = self.connections[key].session.as_mut()?.open_datagram(header, datagram)?;
-        self.queue_connection(key);
         self.record_reception(key, None, now);
+        // A call changes no timer and needs no acknowledgement, so the driver need not visit.
+        let is_call = header.count == 0 && is_call_payload(frames);
+        if !is_call || !self.connections[key].liveness.is_reachable() {
+            self.queue_connection(key);
+        }
         while !frames.is_empty() {
             match Frame::decode(&mut frames) {
+                Some(Frame::Request { request, offset, content }) => {
+                    self.handle_request_part(key, header.batch_number, request, offset, content)?
+                }
+                Some(Frame::Reply { call_id, content }) => {
+                    let reply = CallOutcome::Reply(Bytes::copy_from_slice(content));
+                    self.handle_call_end(key, call_id, reply, now)?
+                }
+                Some(Frame::Refusal { call_id, code }) => {
+                    self.handle_call_end(key, call_id, CallOutcome::Refused(code), now)?
+                }
                 Some(Frame::Data { block, offset, content }) => {
                     self.handle_data(key, block, offset, content, now)?
                 }
@@ -153,7 +183,9 @@ impl Engine {
                 }
             }
         }
-        self.connections[key].session.as_mut()?.record_datagram(header, now);
+        if !is_call {
+            self.connections[key].session.as_mut()?.record_datagram(header, now);
+        }
         Some(())
     }
 

@@ -197,7 +197,10 @@ impl Driver {
         ready!(self.flush(context, engine))?;
         let work_limit = engine.stats.sent_bytes + WORK_LIMIT_BYTES as u64;
         while engine.stats.sent_bytes < work_limit {
-            if let Some(&key) = engine.dirty_connections.front() {
+            self.send_buffer.clear();
+            if let Some(transmit) = engine.write_answer(&mut self.send_buffer) {
+                self.unsent = Some(transmit);
+            } else if let Some(&key) = engine.dirty_connections.front() {
                 // The packets' timestamps feed the RTT estimate, so they must be current.
                 ready!(self.drive_connection(context, engine, key, get_now()))?;
             } else if engine.scheduler.is_empty() {
@@ -205,8 +208,11 @@ impl Driver {
             } else if let Some(resume_at) = engine.uplink.poll_delay(get_now()) {
                 return Poll::Ready(Ok(Some(resume_at)));
             } else {
-                engine.feed_next_batch(|mtu| self.get_batch_packets(mtu), get_now());
+                let get_packet_count = |mtu| get_batch_packets(&*self.socket, mtu);
+                self.unsent =
+                    engine.feed_next_batch(get_packet_count, &mut self.send_buffer, get_now());
             }
+            ready!(self.flush(context, engine))?;
         }
         Poll::Ready(Ok(Some(now)))
     }
@@ -226,7 +232,8 @@ impl Driver {
         loop {
             let connection = &mut *engine.connections[key];
             let max_packets = connection.path.prepare_transmission(now);
-            let batch_packets = self.get_batch_packets(connection.previous_mtu).min(max_packets);
+            let batch_packets =
+                get_batch_packets(&*self.socket, connection.previous_mtu).min(max_packets);
             self.send_buffer.clear();
             let mut transmit = None;
             if connection.is_quic_dirty {
@@ -280,10 +287,10 @@ impl Driver {
         }
         Poll::Ready(Ok(()))
     }
+}
 
-    fn get_batch_packets(&self, mtu: u16) -> usize {
-        (MAX_BATCH_BYTES / usize::from(mtu)).min(self.socket.max_transmit_segments())
-    }
+fn get_batch_packets(socket: &dyn AsyncUdpSocket, mtu: u16) -> usize {
+    (MAX_BATCH_BYTES / usize::from(mtu)).min(socket.max_transmit_segments())
 }
 
 /// Passes the datagrams of one sender to the engine, and returns their total length. QUIC's share one

@@ -393,7 +393,9 @@ impl Engine {
 
     pub(super) fn mark_unreachable(&mut self, id: PeerId, now: Instant) {
         if let Some(peer) = self.peers.get_mut(&id.0) {
-            peer.is_unreachable = true;
+            if !std::mem::replace(&mut peer.is_unreachable, true) {
+                peer.unreachable_at = now;
+            }
             peer.became_unreachable.notify_waiters();
         }
         self.queue_probe(id, now);

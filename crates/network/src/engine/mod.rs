@@ -6,6 +6,7 @@
 
 mod batch_streams;
 mod buffers;
+mod calls;
 mod connection;
 mod deadlines;
 mod dialer;
@@ -37,6 +38,7 @@ use slotmap::SlotMap;
 
 pub use self::sending::SHORT_QUEUE_BYTES;
 use self::{
+    calls::CallState,
     connection::{CloseReason, Connection},
     deadlines::Deadlines,
     dialer::Dialer,
@@ -44,9 +46,14 @@ use self::{
     liveness::Prober,
     peak_rate::PeakRate,
     peers::Peer,
+    sending::Sender,
     streams::{Accepted, StreamState},
 };
-pub(crate) use self::{driver::run_driver, receiving::Chunks};
+pub(crate) use self::{
+    calls::{AcceptedCall, Responder},
+    driver::run_driver,
+    receiving::Chunks,
+};
 use crate::{
     EndpointStats, congestion::Uplink, quic::QuicSettings, resets::ResetLimiter,
     scheduler::Scheduler, socket,
@@ -55,6 +62,7 @@ use crate::{
 slotmap::new_key_type! {
     pub(crate) struct ConnectionKey;
     pub(crate) struct StreamKey;
+    pub(crate) struct CallSetKey;
 }
 
 pub(crate) struct Engine {
@@ -82,6 +90,8 @@ pub(crate) struct Engine {
     prober: Prober,
     reset_limiter: ResetLimiter,
     outsiders: BTreeSet<ConnectionKey>,
+    /// The outsiders whose connections are closed last, and when each was last named.
+    reserved_peers: BTreeMap<ed25519::Public, Instant>,
     /// The sums of the connections' accounts: of validators, then of outsiders.
     buffered_bytes: [usize; 2],
     /// The deadlines of streams that no caller holds. An entry may precede its stream's deadline.
@@ -91,7 +101,8 @@ pub(crate) struct Engine {
     written_streams: Vec<StreamKey>,
     /// Bounded by the stream limits, against which a stream counts until its caller drops it.
     accepted_streams: VecDeque<Accepted>,
-    scheduler: Scheduler<StreamKey>,
+    calls: CallState,
+    scheduler: Scheduler<Sender>,
     /// Limits the small writes of low priority that bypass `scheduler`.
     bypass_limiter: RateLimiter,
     uplink: Uplink,
@@ -123,11 +134,13 @@ impl Engine {
             prober: Prober::new(settings.get_local_id(), now),
             reset_limiter: ResetLimiter::default(),
             outsiders: BTreeSet::new(),
+            reserved_peers: BTreeMap::new(),
             buffered_bytes: [0; 2],
             unowned_streams: BTreeSet::new(),
             streams: SlotMap::default(),
             written_streams: Vec::new(),
             accepted_streams: VecDeque::new(),
+            calls: CallState::default(),
             scheduler: Scheduler::new(),
             bypass_limiter: RateLimiter::new(sending::MAX_BYPASS_BACKLOG),
             uplink: Uplink::new(settings.get_config().get_link_rate(), now),
@@ -152,6 +165,7 @@ impl Engine {
         }
         self.peers.values_mut().for_each(|peer| peer.waiters.wake_all());
         self.accept_wakers.wake_all();
+        self.calls.accept_wakers.wake_all();
         self.wake_driver();
     }
 

@@ -28,6 +28,8 @@ pub(super) struct Peer {
     /// An established connection in the other direction, which is closed once it is idle.
     pub spare_connection: Option<ConnectionKey>,
     pub is_unreachable: bool,
+    /// When `is_unreachable` was last set.
+    pub unreachable_at: Instant,
     pub became_unreachable: Arc<Notify>,
     pub answered_at: Option<Instant>,
     pub is_in_probe_queue: bool,
@@ -48,6 +50,7 @@ impl Peer {
             rtt: None,
             spare_connection: None,
             is_unreachable: false,
+            unreachable_at: now,
             became_unreachable: Arc::default(),
             answered_at: None,
             is_in_probe_queue: false,
@@ -203,6 +206,17 @@ impl Engine {
 
     pub fn get_peer_state(&self, id: &PeerId) -> PeerState {
         self.peers.get(&id.0).map(Peer::get_state).unwrap_or_default()
+    }
+
+    pub fn list_unreachable_peers(&self) -> Vec<(PeerId, tokio::time::Instant)> {
+        let peers = self.peers.iter().filter(|(_, peer)| peer.is_unreachable);
+        peers.map(|(id, peer)| (PeerId(*id), peer.unreachable_at.into())).collect()
+    }
+
+    /// Returns the bytes per second of the path to `id`, if it is connected and reachable.
+    pub fn get_path_rate(&self, id: &PeerId) -> Option<f64> {
+        let peer = self.peers.get(&id.0).filter(|peer| peer.get_state().is_connected)?;
+        Some(self.connections[peer.connection?].path.get_rate())
     }
 
     pub fn get_peer_address(&self, id: &PeerId) -> Option<SocketAddr> {

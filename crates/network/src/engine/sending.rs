@@ -15,7 +15,8 @@ use bytes::{Buf, Bytes};
 use quinn_proto::{Transmit, WriteError};
 
 use super::{
-    ConnectionKey, Engine, StreamKey, batch_streams::is_batch_stream, streams::encode_varint, wake,
+    CallSetKey, ConnectionKey, Engine, StreamKey, batch_streams::is_batch_stream,
+    streams::encode_varint, wake,
 };
 use crate::{
     CANCELLED, Error, Result, TrafficClass,
@@ -38,6 +39,12 @@ pub const SHORT_QUEUE_BYTES: usize = 512 << 10;
 const PACKET_OVERHEAD: usize = 48;
 /// The IPv4 and UDP headers.
 const UDP_OVERHEAD: usize = 28;
+
+/// What waits for the uplink.
+pub(super) enum Sender {
+    Stream(StreamKey),
+    Calls(CallSetKey),
+}
 
 pub(super) struct SendState {
     class: TrafficClass,
@@ -240,7 +247,7 @@ impl Engine {
             connection.parked_streams.retain(|parked| *parked != key);
             let queued_bytes = connection.path.estimate_queued_bytes();
             self.scheduler.update_position(stream.send.class, position, queued_bytes);
-            self.scheduler.insert(stream.send.class, *position, key);
+            self.scheduler.insert(stream.send.class, *position, Sender::Stream(key));
             self.wake_driver();
         }
     }
@@ -278,12 +285,20 @@ impl Engine {
     }
 
     /// Hands quinn the next batch of at most `get_batch_packets(mtu)` packets in the scheduler's order.
+    /// If that is a call, writes it to the empty `buffer` instead.
     pub(super) fn feed_next_batch(
         &mut self,
         get_batch_packets: impl Fn(u16) -> usize,
+        buffer: &mut Vec<u8>,
         now: Instant,
-    ) {
-        while let Some(key) = self.scheduler.pop() {
+    ) -> Option<Transmit> {
+        loop {
+            let key = match self.scheduler.pop()? {
+                Sender::Stream(key) => key,
+                Sender::Calls(key) => {
+                    return self.write_request(key, get_batch_packets, buffer, now);
+                }
+            };
             let stream = &mut self.streams[key];
             let connection = &mut self.connections[stream.connection];
             let (class, Some(position)) = (stream.send.class, &mut stream.send.position) else {
@@ -294,7 +309,7 @@ impl Engine {
                 continue;
             }
             if !self.scheduler.take_turn(class, position, &mut connection.next_turn) {
-                self.scheduler.insert(class, *position, key);
+                self.scheduler.insert(class, *position, Sender::Stream(key));
                 continue;
             }
             let has_started = std::mem::replace(&mut stream.send.has_started, true);
@@ -314,7 +329,8 @@ impl Engine {
             let packet_count = get_batch_packets(mtu).min(max_packets);
             let max_len = packet_count * (usize::from(mtu) - PACKET_OVERHEAD);
             let len = self.feed_connection(key, max_len, now);
-            return self.scheduler.record_sent(class, len);
+            self.scheduler.record_sent(class, len);
+            return None;
         }
     }
 
@@ -422,16 +438,21 @@ impl Engine {
         batch: &Transmit,
         now: Instant,
     ) {
-        let datagram_count = batch.size.div_ceil(batch.segment_size.unwrap_or(batch.size));
-        self.stats.sent_datagrams += datagram_count as u64;
-        self.stats.sent_bytes += batch.size as u64;
+        let wire_bytes = self.count_transmission(batch);
         let connection = &mut self.connections[key];
         if batch.size as u64 >= MIN_DATA_BYTES {
             connection.liveness.record_data_transmission(now);
         }
-        let wire_bytes = batch.size + datagram_count * UDP_OVERHEAD;
         self.uplink.record_sent(key, connection.path.get_min_rtt(), wire_bytes, now);
         connection.backlog_bytes = connection.backlog_bytes.saturating_sub(batch.size);
+    }
+
+    /// Adds `batch` to the statistics, and returns its length with IP and UDP headers.
+    pub(super) fn count_transmission(&mut self, batch: &Transmit) -> usize {
+        let datagram_count = batch.size.div_ceil(batch.segment_size.unwrap_or(batch.size));
+        self.stats.sent_datagrams += datagram_count as u64;
+        self.stats.sent_bytes += batch.size as u64;
+        batch.size + datagram_count * UDP_OVERHEAD
     }
 
     /// Accounts for acknowledged and lost packets of the connection.

@@ -38,6 +38,8 @@ const PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\
 const BUILDER_SUFFIX: &str = "/builder";
 /// Validators offer this protocol before the standard one. It adds batch streams.
 const BATCH_SUFFIX: &str = "/batch";
+/// They prefer this one, which also has calls.
+const CALL_SUFFIX: &str = "/batch/2";
 const BATCH_EXPORTER_LABEL: &[u8] = b"EXPORTER-coreguard-batch";
 
 /// An identity and the TLS configurations that present it.
@@ -70,7 +72,9 @@ impl Tls {
         let verifier = Arc::new(PeerVerifier);
         let protocol = format!("jamnp-s/1/{}", hex::encode(&config.network_id[..4]));
         let builder_protocol = format!("{protocol}{BUILDER_SUFFIX}");
-        let batch_protocol = format!("{protocol}{BATCH_SUFFIX}");
+        let validator_protocols = Vec::from(
+            [CALL_SUFFIX, BATCH_SUFFIX, ""].map(|suffix| Vec::from(format!("{protocol}{suffix}"))),
+        );
 
         let mut client = rustls::ClientConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&rustls::version::TLS13])?
@@ -79,7 +83,7 @@ impl Tls {
             .with_client_cert_resolver(resolver.clone());
         client.resumption = Resumption::disabled();
         client.alpn_protocols = match config.role {
-            Role::Validator => vec![batch_protocol.clone().into(), protocol.clone().into()],
+            Role::Validator => validator_protocols.clone(),
             Role::Builder => vec![builder_protocol.clone().into()],
         };
 
@@ -89,8 +93,7 @@ impl Tls {
             .with_cert_resolver(resolver);
         server.session_storage = Arc::new(NoServerSessionStorage {});
         server.send_tls13_tickets = 0;
-        server.alpn_protocols =
-            vec![batch_protocol.into(), protocol.into(), builder_protocol.into()];
+        server.alpn_protocols = [validator_protocols, vec![builder_protocol.into()]].concat();
 
         let (client, server) = (Arc::new(client), Arc::new(server));
         Ok(Self { local_id, client, unauthenticated: server.clone().try_into()?, server })
@@ -106,6 +109,8 @@ pub(crate) struct Handshake {
     pub is_builder: bool,
     /// Present if both ends support batch streams.
     pub batch_secrets: Option<BatchSecrets>,
+    /// Whether both ends support calls, which release 0.3.0 does not.
+    pub has_calls: bool,
 }
 
 /// The exported secret of each sending [`Side`].
@@ -123,10 +128,12 @@ impl Handshake {
             let context = [sender as u8];
             connection.export_keying_material([0; 40], BATCH_EXPORTER_LABEL, Some(&context)).ok()
         };
+        let has_calls = protocol.ends_with(CALL_SUFFIX.as_bytes());
         Some(Self {
+            has_calls,
             peer: parse_certificate(connection.peer_certificates()?.first()?).ok()?,
             is_builder: protocol.ends_with(BUILDER_SUFFIX.as_bytes()),
-            batch_secrets: match protocol.ends_with(BATCH_SUFFIX.as_bytes()) {
+            batch_secrets: match has_calls || protocol.ends_with(BATCH_SUFFIX.as_bytes()) {
                 true => Some([export_secret(Side::Client)?, export_secret(Side::Server)?]),
                 false => None,
             },

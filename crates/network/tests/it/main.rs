@@ -2,6 +2,7 @@
 
 mod batch_streams;
 mod buffers;
+mod calls;
 mod congestion;
 mod echo;
 mod failures;

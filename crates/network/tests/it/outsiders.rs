@@ -40,6 +40,23 @@ async fn least_recently_used_outsider_is_evicted_and_validators_are_not() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn only_the_latest_reservations_outlast_newer_connections() {
+    let network = Network::new(1);
+    let server = start_limited_host(&network);
+    spawn_server(&server);
+    let peers: Vec<_> = (1..=6).map(|index| start_host(&network, index, Role::Builder)).collect();
+    for (index, peer) in peers.iter().enumerate() {
+        send_small_request(peer, &server).await.unwrap();
+        if index < 2 {
+            server.reserve_connection(peer.local_id());
+        }
+        sleep(millis(100)).await;
+    }
+    let is_connected = |peer: &Endpoint| peer.get_peer_state(&server.local_id()).is_connected;
+    assert!(peers.iter().map(is_connected).eq([false, true, false, false, true, true]));
+}
+
+#[tokio::test(start_paused = true)]
 async fn builders_may_share_a_key() {
     let network = Network::new(1);
     let server = start_server(&network, 0);

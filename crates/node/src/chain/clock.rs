@@ -8,7 +8,7 @@ use coreguard_runtime::{Backoff, TokioClock};
 use rand::Rng;
 use tokio::time::{Instant, sleep};
 
-use super::{Chain, Peers, ScheduleFollower, agreement::has_jumped};
+use super::{Chain, Peers, agreement::has_jumped};
 use crate::{
     supervisor::Supervisor,
     timing::{MAX_CLOCK_RETRY_DELAY, MIN_CLOCK_POLL_DURATION},
@@ -23,12 +23,11 @@ const MAX_CONSECUTIVE_DISAGREEMENTS: usize = 3;
 pub struct ClockChecker {
     chain: Arc<Chain>,
     peers: Peers,
-    schedule: Arc<ScheduleFollower>,
 }
 
 impl ClockChecker {
-    pub fn start(peers: Peers, schedule: Arc<ScheduleFollower>, supervisor: &Supervisor) {
-        let this = Arc::new(Self { chain: peers.chain.clone(), peers, schedule });
+    pub fn start(peers: Peers, supervisor: &Supervisor) {
+        let this = Arc::new(Self { chain: peers.chain.clone(), peers });
         supervisor.spawn_service("clock agreement", this.follow_peers());
     }
 
@@ -104,13 +103,13 @@ impl ClockChecker {
         }
     }
 
-    /// Fetches any records that `peer` has in addition, and returns whether its clock agrees.
+    /// Notes any records that `peer` has in addition, and returns whether its clock agrees.
     async fn compare_with(&self, peer: &PeerDetails) -> Option<bool> {
         let send_time = self.chain.now();
         let status = self.peers.call::<GetNodeStatus>(peer, &()).await.ok()?;
         let plausible_times =
             send_time.saturating_sub(MAX_CLOCK_SKEW)..=self.chain.now() + MAX_CLOCK_SKEW;
-        self.schedule.fetch_schedule(peer, status.schedule_end_epoch).await;
+        self.chain.note_claim(peer, status.schedule_end_epoch);
         Some(plausible_times.contains(&Duration::from_millis(status.time_ms)))
     }
 }

@@ -2,7 +2,8 @@
 //!
 //! A time that two thirds of the validators agree with becomes the clock's *floor*, and a report is
 //! signed only at a time that a quorum has as its floor. After a correction of all wall clocks, the
-//! slot count therefore continues from the floors, also on a validator that has lost its disk.
+//! slot count therefore continues from the floors, also on a validator that has lost its disk. A floor is never below
+//! the time of a verified head of the ledger.
 
 use std::{
     cmp::{Ordering, Reverse},
@@ -11,8 +12,10 @@ use std::{
     time::Duration,
 };
 
+use coreguard_ledger::Header;
 use coreguard_protocol::{
-    MAX_CLOCK_SKEW, Parameters, PeerDetails, Public, Reason, codec, messages::NetworkTime,
+    ChainView, MAX_CLOCK_SKEW, Parameters, PeerDetails, Public, Reason, codec,
+    messages::NetworkTime,
 };
 use coreguard_request::{
     Decision, Fanout,
@@ -28,7 +31,6 @@ use super::{
     Chain, Peers,
     agreement::has_jumped,
     clock::{BACKOFF, CONCURRENT_QUERY_COUNT},
-    later_rosters::LaterRosters,
 };
 use crate::{
     request::{Call, RequestError},
@@ -41,8 +43,6 @@ const FLOOR_STATE: &str = "time-floor";
 /// After this many rounds without effect, every peer is asked again. Those that could confirm their
 /// time have done so by then.
 const RETRIES_PER_POLL: u32 = 7;
-/// Later rosters are asked only if one of this many peers has its floor in their epochs.
-const SAMPLE_SIZE: usize = 3;
 
 /// Where an earlier run ended.
 pub struct SavedFloor {
@@ -150,6 +150,8 @@ pub struct FloorKeeper {
     /// At least the floor from which a restart would resume. Waiting there equals a later restart,
     /// and so repeats no slot.
     resume_floor: Mutex<Duration>,
+    /// The latest time that a head of the ledger has proven.
+    head_time: Mutex<Duration>,
 }
 
 impl FloorKeeper {
@@ -166,10 +168,9 @@ impl FloorKeeper {
             .clock
             .set_floor(saved.floor.max(saved.pruned_time).max(assumed_floor.unwrap_or_default()));
         let resume_floor = Mutex::new(saved.floor);
-        let this = Arc::new(Self { chain, peers, files, proven_floor, resume_floor });
+        let head_time = Mutex::default();
+        let this = Arc::new(Self { chain, peers, files, proven_floor, resume_floor, head_time });
         supervisor.spawn_service("time floor", this.clone().follow_peers());
-        supervisor.spawn_service("time of later rosters", this.clone().follow_later_rosters());
-        supervisor.spawn_service("retention time", this.peers.clone().follow_retention_times());
         supervisor.spawn_service("time floor storage", this.clone().save_periodically());
         this
     }
@@ -186,6 +187,7 @@ impl FloorKeeper {
         loop {
             let (mut poll, mut retry_index) = (Poll::new(&self.chain), 0);
             while !self.chain.agreement.is_irreversible() {
+                self.follow_own_head();
                 let mut pending_count = 0;
                 if self.peers.is_connected_to_two_thirds() {
                     let is_advanced = self.run_round(&mut poll, retry_index, &mut rng).await;
@@ -197,54 +199,28 @@ impl FloorKeeper {
                 sleep(get_round_delay(parameters, pending_count, retry_index, key)).await;
             }
             sleep(CLOCK_CHECK_INTERVAL).await;
+            self.follow_own_head();
             *self.resume_floor.lock() = self.get_proven_floor();
         }
     }
 
-    /// Adopts the floor of a later roster, which [`Self::follow_peers`] then confirms with that roster.
-    /// It is a separate task, because stopped validators delay it by `PEER_REQUEST_TIMEOUT`.
-    async fn follow_later_rosters(self: Arc<Self>) {
-        let chain = &self.chain;
-        let (mut rng, mut retry_index) = (chain.create_rng("later rosters"), 0);
-        loop {
-            sleep(CLOCK_CHECK_INTERVAL).await;
-            if chain.agreement.is_confirmed() {
-                continue;
-            }
-            let Some(rosters) = LaterRosters::find_changes(chain) else { continue };
-            let clock = TokioClock::new(chain.now());
-            let sample = self.peers.sample(&mut rng).take(SAMPLE_SIZE).collect();
-            let claims = self.fetch_floors(sample).await;
-            if !claims.values().any(|&floor| rosters.find_later_index(floor).is_some()) {
-                continue;
-            }
-            let floors = self.fetch_floors(rosters.list_peers()).await;
-            // The floors may have passed the end of the records that were known before the poll.
-            if let Some(rosters) = LaterRosters::find_changes(chain)
-                && let Some(floor) = rosters.select_floor(&floors)
-                && floor > chain.now() + MAX_CLOCK_SKEW
-                && !has_jumped(&chain.clock, clock)
-                && !chain.agreement.is_confirmed()
-            {
-                self.set_floor(floor);
-            }
-            retry_index += 1;
-            let peer_count = chain.parameters().validator_count.into();
-            sleep(get_round_delay(chain.parameters(), peer_count, retry_index, chain.own_key))
-                .await;
+    fn follow_own_head(&self) {
+        if let Some(head) = self.chain.get_ledger_head() {
+            self.raise_floor(&head);
         }
     }
 
-    /// Returns a lower bound on the present floor of each of `peers` that answers.
-    async fn fetch_floors(&self, peers: Vec<PeerDetails>) -> BTreeMap<Public, Duration> {
-        let peer_count = peers.len();
-        let requests = (peers.into_iter())
-            .map(|peer| async move { Some((peer.id.0, self.fetch_reading(&peer).await?)) });
-        let readings =
-            Fanout::new(requests, CONCURRENT_QUERY_COUNT).collect_answers(peer_count).await;
-        let time_ms = to_milliseconds(self.chain.now());
-        let get_floor = |lead_ms| Duration::from_millis(time_ms.saturating_add_signed(lead_ms));
-        readings.into_iter().map(|(key, reading)| (key, get_floor(reading.min_lead_ms))).collect()
+    /// Keeps the floor at or above the time that the verified `head` proves. The polls then ask the
+    /// validators of that time.
+    pub(super) fn raise_floor(&self, head: &Header) {
+        let (time, mut head_time) =
+            (head.get_proven_time(self.chain.parameters()), self.head_time.lock());
+        *head_time = time.max(*head_time);
+        let mut proven_floor = self.proven_floor.lock();
+        if time > proven_floor.now() {
+            *proven_floor = TokioClock::new(time);
+            self.chain.clock.raise_floor(time);
+        }
     }
 
     /// Asks each peer whose floor is not known to agree, and returns whether that had an effect.
@@ -275,9 +251,9 @@ impl FloorKeeper {
             decide(poll)
         };
         requests.run(add_reading).await;
+        self.follow_own_head();
         if let Some(step) = self.select_step(poll) {
-            self.take_step(poll, step).await;
-            return true;
+            return self.take_step(poll, step).await;
         }
         self.give_up_floor(poll);
         if is_expired && !has_jumped(&chain.clock, poll.clock) {
@@ -296,7 +272,7 @@ impl FloorKeeper {
         // The peers' floors would be the wrong target: after an outage, they are old by its length.
         let get_time_behind = |count: usize| {
             let lag = lags.get(count - 1).filter(|_| !clock.get_offset().is_zero())?;
-            Some(self.chain.now().saturating_sub(*lag))
+            Some(self.chain.now().saturating_sub(*lag).max(*self.head_time.lock()))
         };
         if let Some(time) = get_time_behind(parameters.two_thirds()) {
             self.set_floor(time.min(self.get_proven_floor()));
@@ -314,6 +290,7 @@ impl FloorKeeper {
     }
 
     fn set_floor(&self, floor: Duration) {
+        let floor = floor.max(*self.head_time.lock());
         *self.proven_floor.lock() = TokioClock::new(floor);
         self.chain.clock.set_floor(floor);
     }
@@ -337,12 +314,23 @@ impl FloorKeeper {
         }
     }
 
-    async fn take_step(&self, poll: &mut Poll, step: Step) {
+    /// Returns whether the step has had an effect.
+    async fn take_step(&self, poll: &mut Poll, step: Step) -> bool {
         let (chain, parameters) = (&self.chain, self.chain.parameters());
         let get_lead_ms = || poll.select_reached(parameters, |reading| reading.min_lead_ms);
         match step {
             Step::RestartPoll => *poll = Poll::new(chain),
-            Step::AdoptFloor => self.shift_floor(poll, get_lead_ms()),
+            Step::AdoptFloor => {
+                let lead_ms = get_lead_ms();
+                let slot = parameters.get_slot(chain.now() + Duration::from_millis(lead_ms as u64));
+                if chain.get_epoch_at(slot).is_none() && !self.peers.has_schedule_ended().await {
+                    return false;
+                }
+                // The lead is relative to the clock of the poll.
+                if !has_jumped(&chain.clock, poll.clock) {
+                    self.shift_floor(poll, lead_ms);
+                }
+            }
             Step::ConfirmTime => {
                 self.save_floor(poll.clock.now()).await;
                 self.set_floor(poll.clock.now());
@@ -353,6 +341,7 @@ impl FloorKeeper {
                 chain.agreement.confirm_floor(last_signed_slot.saturating_add(1));
             }
         }
+        true
     }
 
     /// Removes a small, provable difference from the peers' floors. No time source keeps floors
@@ -397,6 +386,13 @@ impl FloorKeeper {
         let (receive_ms, skew_ms) = (get_time_ms(), MAX_CLOCK_SKEW.as_millis() as u64);
         let plausible_ms = send_ms.min(receive_ms).saturating_sub(skew_ms)..=receive_ms + skew_ms;
         let time_order = time_ms.cmp(&time_ms.clamp(*plausible_ms.start(), *plausible_ms.end()));
+        // A key proves no time after its term, since it may have leaked by then.
+        let parameters = self.chain.parameters();
+        let floor_epoch =
+            parameters.get_epoch_index(parameters.get_slot(Duration::from_millis(floor_ms)));
+        let is_in_term =
+            || self.chain.get_latest_epoch(floor_epoch).find_validator(&peer.id.0).is_some();
+        let floor_ms = if floor_ms <= receive_ms || is_in_term() { floor_ms } else { receive_ms };
         let get_lead_ms =
             |time_ms: u64| i64::try_from(floor_ms).unwrap_or(i64::MAX) - time_ms as i64;
         Some(Reading {

@@ -5,34 +5,31 @@
 //! | `agreement` | Records which readings of the clock peers have confirmed |
 //! | `clock` | Compares the clock with those of peers |
 //! | `floor` | Keeps the time from going back |
-//! | `later_rosters` | Decides whether the validators of later epochs prove a floor |
-//! | `retention` | Counts the running time, without which no data is deleted |
-//! | `retention_poll` | Takes missed running time from peers |
-//! | `schedule` | Follows and serves the schedule records, and keeps the mesh current |
-//! | `schedule_comparison` | Replaces a record that two thirds of the validators contradict |
+//! | `offers` | Keeps the records that wait for a block |
+//! | `retention` | Reads from the ledger's head which slots are retained |
+//! | `schedule` | Serves and stores the schedule records, takes offers, and keeps the mesh current |
 //! | `schedule_log` | Keeps the records on disk |
+//! | `schedule_sync` | Fetches final records, and replaces those that a head contradicts |
 //! | `peers` | Samples and queries connected validators |
 
 mod agreement;
 mod clock;
 mod floor;
-mod later_rosters;
+mod offers;
 mod peers;
 mod retention;
-mod retention_poll;
 mod schedule;
-mod schedule_comparison;
 mod schedule_log;
+mod schedule_sync;
 
 use std::{ops::Range, sync::Arc, time::Duration};
 
 use coreguard_ledger::View;
 use coreguard_protocol::{
-    ChainView, Epoch, EpochIndex, Hash, MAX_CLOCK_SKEW, Network, Parameters, Public, Reason,
-    Schedule, Slot, ValIndex, Validator, VerifiedGuarantee, codec::Encode,
+    ChainView, Epoch, EpochIndex, Hash, Network, Parameters, Public, Reason, Schedule, Slot,
+    ValIndex, Validator, VerifiedGuarantee, codec::Encode,
 };
 use coreguard_runtime::{Clock, FlooredClock};
-use parking_lot::Mutex;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use tokio::time::Instant;
@@ -42,18 +39,17 @@ pub use self::{
     clock::ClockChecker,
     floor::{FloorKeeper, SavedFloor},
     peers::{Peers, RosterConnections},
-    retention::RetentionClock,
+    retention::load_earlier_retention_time,
     schedule::ScheduleFollower,
     schedule_log::ScheduleLog,
 };
-use crate::{
-    LedgerProbe,
-    timing::{PEER_REQUEST_TIMEOUT, Timing},
-};
+use crate::{LedgerProbe, timing::Timing};
 
 /// The schedule and the slot clock, as one validator sees them.
 pub struct Chain {
     pub schedule: Arc<Schedule>,
+    pub offers: offers::Offers,
+    claim: schedule_sync::Claim,
     pub agreement: ClockAgreement,
     pub own_key: Public,
     pub timing: Timing,
@@ -62,7 +58,7 @@ pub struct Chain {
     pub ledger_probe: Option<Arc<dyn LedgerProbe>>,
     start_instant: Instant,
     clock: Arc<FlooredClock>,
-    retention_clock: Mutex<RetentionClock>,
+    earlier_retention_time: Duration,
     random_seed: Hash,
 }
 
@@ -70,6 +66,7 @@ impl Chain {
     pub fn new(
         schedule: Arc<Schedule>,
         clock: Arc<FlooredClock>,
+        earlier_retention_time: Duration,
         own_key: Public,
         random_seed: Hash,
         ledger_probe: Option<Arc<dyn LedgerProbe>>,
@@ -77,13 +74,15 @@ impl Chain {
         Self {
             timing: Timing::new(schedule.parameters()),
             schedule,
+            offers: Default::default(),
+            claim: Default::default(),
             agreement: ClockAgreement::new(clock.clone()),
             own_key,
             ledger: Arc::default(),
             ledger_probe,
             start_instant: Instant::now(),
             clock,
-            retention_clock: Mutex::default(),
+            earlier_retention_time,
             random_seed,
         }
     }
@@ -110,11 +109,6 @@ impl Chain {
         }
     }
 
-    /// Returns the time up to which retention has elapsed by this validator's running time.
-    pub fn get_retention_time(&self) -> Option<Duration> {
-        self.retention_clock.lock().get_time()
-    }
-
     /// Returns the clock of [`Self::now`].
     pub fn get_clock(&self) -> Arc<dyn Clock> {
         self.clock.clone()
@@ -122,30 +116,6 @@ impl Chain {
 
     pub fn get_current_slot(&self) -> Slot {
         self.parameters().get_slot(self.now())
-    }
-
-    /// Returns the earliest slot that the network can be in at `confirmed_time`, which can be ahead
-    /// by the allowed skew plus the confirmation's round trip.
-    pub fn get_earliest_slot(&self, confirmed_time: Duration) -> Slot {
-        let margin = PEER_REQUEST_TIMEOUT + MAX_CLOCK_SKEW;
-        self.parameters().get_slot(confirmed_time.saturating_sub(margin))
-    }
-
-    /// Returns the anchor slot before which retention has ended by a time that two thirds confirm.
-    pub fn get_expired_anchor_end(&self) -> Slot {
-        let slot = self.agreement.get_expiry_time().map(|time| self.get_earliest_slot(time));
-        slot.map_or(0, |slot| self.parameters().get_oldest_retained_anchor(slot))
-    }
-
-    /// Returns the anchor slot before which retention has ended both by a time that two thirds
-    /// confirm and by the running time.
-    pub fn get_deletable_anchor_end(&self) -> Slot {
-        // Nobody can confirm a time after the schedule's retention, so the local clock stands in.
-        let time = (self.agreement.get_expiry_time())
-            .or_else(|| self.is_schedule_expired().then(|| self.now()));
-        let times = time.zip(self.get_retention_time());
-        let slot = times.map(|(time, limit)| self.get_earliest_slot(time.min(limit)));
-        slot.map_or(0, |slot| self.parameters().get_oldest_retained_anchor(slot))
     }
 
     /// Returns whether the local clock is past the retention of the last known record's packages.
@@ -187,6 +157,17 @@ impl Chain {
         let current = self.parameters().get_epoch_index(self.get_current_slot());
         (current.saturating_sub(1)..=current.saturating_add(1))
             .find_map(|index| self.get_latest_epoch(index).find_validator(&self.own_key))
+    }
+
+    /// Returns whether this key is a validator in the epoch of `slot`, or in a later one that is adjacent
+    /// to the present. It is false for a key whose term has ended by `slot`.
+    pub fn has_term_since(&self, slot: Slot) -> bool {
+        let [first, current] =
+            [slot, self.get_current_slot()].map(|slot| self.parameters().get_epoch_index(slot));
+        let adjacent = current.saturating_sub(1).max(first)..=current.saturating_add(1);
+        let is_member =
+            |index| self.get_latest_epoch(index).find_validator(&self.own_key).is_some();
+        [first].into_iter().chain(adjacent).any(is_member)
     }
 
     /// Returns the epoch whose validators should assure `guarantee` now. Custody may have passed to

@@ -103,14 +103,14 @@ impl Peers {
     /// while that record's packages are retained.
     pub async fn is_roster_current(&self) -> bool {
         let chain = &self.chain;
-        if chain.get_epoch_at(chain.get_current_slot()).is_some() {
-            return true;
-        }
-        let record = chain.schedule.get_last_record();
+        chain.get_epoch_at(chain.get_current_slot()).is_some()
+            || !chain.is_schedule_expired() && self.has_schedule_ended().await
+    }
+
+    /// Returns whether every validator of the last known record says that it has no later one.
+    pub(super) async fn has_schedule_ended(&self) -> bool {
+        let record = self.chain.schedule.get_last_record();
         let end_epoch = record.epochs().end;
-        if chain.is_schedule_expired() {
-            return false;
-        }
         let mut peers = Vec::from_iter(record.roster.validators.iter().map(Validator::to_peer));
         peers.retain(|peer| peer.id != self.endpoint.local_id());
         if !peers.iter().all(|peer| self.endpoint.get_peer_state(&peer.id).is_connected) {

@@ -1,41 +1,40 @@
-//! Follows, stores and serves schedule records, and keeps the mesh in line with them.
+//! Stores and serves schedule records, takes the authority's offers, and keeps the mesh current.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use coreguard_network::TrafficClass;
 use coreguard_protocol::{
-    ChainView, EpochIndex, PeerDetails, PeerId, Proposal, Public, Reason, RecordList, Roster,
-    Schedule, ScheduleError, Validator, codec,
+    ChainView, EpochIndex, PeerDetails, PeerId, Public, Reason, RecordList, Schedule,
+    ScheduleError, Validator, codec,
     messages::{MAX_LISTED_RECORDS, MAX_RECORD_LIST_LEN},
 };
-use coreguard_recovery::{ScheduleFetchError, ScheduleFetcher};
-use coreguard_request::{
-    Fanout,
-    methods::{
-        GetNodeStatus, GetProposal, GetSchedule, GetScheduleRange, OfferProposal, OfferSchedule,
-    },
-};
+use coreguard_recovery::{Recovery, RecoveryConfig, ScheduleFetcher};
+use coreguard_request::methods::{GetSchedule, GetScheduleRange, OfferSchedule};
 use coreguard_runtime::{Pool, run_blocking, run_durable_write};
-use futures::future::join_all;
-use rand::seq::SliceRandom;
-use tokio::time::sleep;
+use rand::Rng;
+use tokio::time::{Instant, sleep};
 
-use super::{
-    Chain, Peers, ScheduleLog, clock::CONCURRENT_QUERY_COUNT,
-    schedule_comparison::ScheduleComparison,
-};
+use super::{Chain, FloorKeeper, Peers, ScheduleLog};
 use crate::{
     limits::MemoryBudget,
     request::{Call, RequestError},
     supervisor::Supervisor,
 };
 
+/// How long the reply to an offer waits for a block. The authority's request times out after 5 s.
+const FINALITY_WAIT: Duration = Duration::from_secs(3);
+/// How often the end of the schedule is checked while an offer waits.
+const FINALITY_POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// How often the mesh and the log are compared with the schedule.
+const UPDATE_INTERVAL: Duration = Duration::from_millis(500);
+
 pub struct ScheduleFollower {
-    chain: Arc<Chain>,
-    fetcher: ScheduleFetcher,
-    log: Arc<ScheduleLog>,
-    bootstrap_peers: Vec<PeerDetails>,
+    pub(super) peers: Peers,
+    pub(super) recovery: Recovery,
+    pub(super) fetcher: ScheduleFetcher,
+    pub(super) log: Arc<ScheduleLog>,
+    pub(super) bootstrap_peers: Vec<PeerDetails>,
     /// Each admits one message at a time to the pool, and peers take turns. They are separate so
     /// that requests, which cost their sender nothing, delay no offer.
     reply_budget: MemoryBudget,
@@ -47,23 +46,33 @@ impl ScheduleFollower {
         peers: Peers,
         log: ScheduleLog,
         bootstrap_peers: Vec<PeerDetails>,
+        floor_keeper: Arc<FloorKeeper>,
         supervisor: &Supervisor,
     ) -> Arc<Self> {
-        let (Peers { chain, endpoint }, log) = (peers.clone(), Arc::new(log));
-        let comparison = ScheduleComparison::new(peers, log.clone());
-        supervisor.spawn_service("schedule comparison", comparison.run());
-        let (schedule, class) = (chain.schedule.clone(), TrafficClass::Background);
+        let Peers { chain, endpoint } = peers.clone();
+        let (schedule, seed) = (chain.schedule.clone(), chain.create_rng("records").random());
+        let config = RecoveryConfig { seed, ..Default::default() };
         let create_budget = || MemoryBudget::new(MAX_RECORD_LIST_LEN, MAX_RECORD_LIST_LEN);
         let this = Arc::new(Self {
-            chain,
-            fetcher: ScheduleFetcher::new(endpoint, schedule, class),
-            log,
+            peers,
+            recovery: Recovery::new(
+                endpoint.clone(),
+                schedule.clone(),
+                chain.get_clock(),
+                None,
+                config,
+            ),
+            fetcher: ScheduleFetcher::new(endpoint, schedule, TrafficClass::Background),
+            log: Arc::new(log),
             bootstrap_peers,
             reply_budget: create_budget(),
             offer_budget: create_budget(),
         });
         this.update_mesh();
         supervisor.spawn_service("mesh", this.clone().follow_epochs());
+        supervisor.spawn_service("schedule storage", this.clone().save_new_records());
+        supervisor.spawn_service("schedule sync", this.clone().follow_claims());
+        supervisor.spawn_service("schedule check", this.clone().follow_heads(floor_keeper));
         if !this.bootstrap_peers.is_empty() {
             supervisor.spawn_service("bootstrap", this.clone().follow_bootstrap_peers());
         }
@@ -99,35 +108,9 @@ impl ScheduleFollower {
         encode: impl FnOnce(&Schedule) -> Bytes + Send + 'static,
     ) -> Bytes {
         let permit = self.reply_budget.acquire(peer, MAX_RECORD_LIST_LEN).await;
-        let schedule = self.chain.schedule.clone();
+        let schedule = self.peers.chain.schedule.clone();
         // The job holds the permit, because it outlasts a cancelled handler.
         run_blocking(Pool::Short, move || (encode(&schedule), permit)).await.0
-    }
-
-    /// Serves CE 229.
-    pub async fn serve_proposal(
-        &self,
-        mut call: Call<'_, GetProposal>,
-    ) -> Result<(), RequestError> {
-        let (first_epoch, log) = (call.receive().await?, self.log.clone());
-        let encode = move |_: &Schedule| log.encode_proposal(first_epoch);
-        let proposal = self.encode_records(call.request.peer, encode).await;
-        call.reply(&proposal).await
-    }
-
-    /// Serves CE 227.
-    pub async fn handle_proposal(
-        &self,
-        mut call: Call<'_, OfferProposal>,
-    ) -> Result<(), RequestError> {
-        let message = call.receive().await?;
-        let save = move |log: &ScheduleLog| {
-            let proposal: Proposal = codec::decode(&message)?;
-            proposal.verify(&log.schedule).map_err(refuse_records)?;
-            Ok(log.save_proposal(proposal)?)
-        };
-        let is_stored = self.run_offer_job(call.request.peer, save).await?;
-        call.reply(&is_stored).await
     }
 
     /// Serves CE 211. Anyone may offer records, since the authority's signature is what counts.
@@ -135,111 +118,16 @@ impl ScheduleFollower {
         &self,
         mut call: Call<'_, OfferSchedule>,
     ) -> Result<(), RequestError> {
-        let (message, peer) = (call.receive().await?, call.request.peer);
-        let offer = message.clone();
-        let find_new_roster = move |log: &ScheduleLog| {
-            let extended = Schedule::clone(&log.schedule);
-            let new_count = add_offered_records(&extended, &offer)?;
-            Ok((new_count > 0).then(|| extended.get_last_record().roster))
-        };
-        let new_roster = self.run_offer_job(peer, find_new_roster).await?;
-        if let Some(roster) = &new_roster {
-            self.catch_up(roster).await?;
+        let (message, chain) = (call.receive().await?, self.peers.chain.clone());
+        let permit = self.offer_budget.acquire(call.request.peer, MAX_RECORD_LIST_LEN).await;
+        // The job holds the permit, because it outlasts a cancelled handler.
+        let add_offer = move || (add_offered_records(&chain, &message), permit);
+        let offered_end = run_blocking(Pool::Short, add_offer).await.0?;
+        let deadline = Instant::now() + FINALITY_WAIT;
+        while self.peers.chain.schedule.end_epoch() < offered_end && Instant::now() < deadline {
+            sleep(FINALITY_POLL_INTERVAL).await;
         }
-        let save = move |log: &ScheduleLog| {
-            if new_roster.is_some() {
-                add_offered_records(&log.schedule, &message)?;
-            }
-            Ok(log.save()?)
-        };
-        let end_epoch = self.update_mesh_after(self.run_offer_job(peer, save)).await?;
-        call.reply(&end_epoch).await
-    }
-
-    async fn run_offer_job<T: Send + 'static>(
-        &self,
-        peer: PeerId,
-        job: impl FnOnce(&ScheduleLog) -> Result<T, RequestError> + Send + 'static,
-    ) -> Result<T, RequestError> {
-        let permit = self.offer_budget.acquire(peer, MAX_RECORD_LIST_LEN).await;
-        let log = self.log.clone();
-        run_blocking(Pool::Short, move || (job(&log), permit)).await.0
-    }
-
-    /// Fetches the records of enough validators to include a member of every quorum. A validator that
-    /// has missed a change of authority would otherwise accept the retired key's records.
-    ///
-    /// Silent peers are dialed at their addresses in `offered`, which may correct the schedule's.
-    async fn catch_up(&self, offered: &Roster) -> Result<(), Reason> {
-        let (chain, endpoint) = (&self.chain, &self.fetcher.endpoint);
-        let parameters = chain.parameters();
-        let required_count = usize::from(parameters.validator_count) - parameters.quorum() + 1;
-        let peers = &Peers { chain: chain.clone(), endpoint: endpoint.clone() };
-        let is_connected = |peer: &PeerDetails| endpoint.get_peer_state(&peer.id).is_connected;
-        let fetch_records = async |peer: PeerDetails| {
-            let end_epoch = peers.call::<GetNodeStatus>(&peer, &()).await.ok()?.schedule_end_epoch;
-            self.fetch_schedule(&peer, end_epoch).await;
-            (chain.schedule.end_epoch() >= end_epoch).then_some(())
-        };
-        let _guard = MeshGuard(self);
-        loop {
-            let mut mesh = self.list_mesh_peers();
-            for peer in offered.validators.iter().map(Validator::to_peer) {
-                if !is_connected(&peer) {
-                    mesh.entry(peer.id.0).and_modify(|known| known.addr = peer.addr);
-                }
-            }
-            endpoint.set_validators(mesh.into_values().collect());
-
-            let old_end_epoch = chain.schedule.end_epoch();
-            let epoch =
-                chain.get_latest_epoch(parameters.get_epoch_index(chain.get_current_slot()));
-            let mut members =
-                Vec::from_iter(epoch.roster().validators.iter().map(Validator::to_peer));
-            members.retain(|peer| peer.id != endpoint.local_id());
-            members.shuffle(&mut chain.create_rng("schedule"));
-            members.sort_by_cached_key(|peer| !is_connected(peer));
-            let requests = Vec::from_iter(members.into_iter().map(&fetch_records));
-            let fanout = Fanout::new(requests, CONCURRENT_QUERY_COUNT);
-            // This validator may have lost records, so it counts only once no further peer answers.
-            // The schedule must continue when exactly a third of the keys are left.
-            let own_count = usize::from(epoch.find_validator(&chain.own_key).is_some());
-            if fanout.collect_answers(required_count).await.len() + own_count >= required_count {
-                return Ok(());
-            }
-            // New records may name validators that do answer.
-            if chain.schedule.end_epoch() == old_end_epoch {
-                return Err(Reason::NotSynced);
-            }
-        }
-    }
-
-    /// Fetches records from `peer` until the schedule reaches `end_epoch` or the peer has no more.
-    pub(super) async fn fetch_schedule(&self, peer: &PeerDetails, end_epoch: EpochIndex) {
-        let fetch = self.fetcher.fetch_epochs(peer, self.chain.schedule.end_epoch()..end_epoch);
-        if let Err(ScheduleFetchError::Invalid(error)) = self.update_mesh_after(fetch).await {
-            tracing::warn!(peer = %peer.id, %error, "a peer sent invalid schedule records");
-        }
-    }
-
-    /// Asks the bootstrap peers once per slot while no record covers the current epoch.
-    async fn follow_bootstrap_peers(self: Arc<Self>) {
-        let peers = &self.bootstrap_peers;
-        loop {
-            if self.chain.get_epoch_at(self.chain.get_current_slot()).is_none() {
-                join_all(peers.iter().map(|peer| self.fetch_schedule(peer, EpochIndex::MAX))).await;
-            }
-            sleep(self.chain.parameters().slot_duration()).await;
-        }
-    }
-
-    async fn update_mesh_after<T>(&self, add_records: impl Future<Output = T>) -> T {
-        let old_end_epoch = self.chain.schedule.end_epoch();
-        let result = add_records.await;
-        if self.chain.schedule.end_epoch() > old_end_epoch {
-            self.update_mesh();
-        }
-        result
+        call.reply(&self.save_schedule().await?).await
     }
 
     /// Returns the epoch at which the durable records end.
@@ -248,79 +136,86 @@ impl ScheduleFollower {
         Ok(run_durable_write(move || log.save()).await?)
     }
 
-    async fn follow_epochs(self: Arc<Self>) {
-        let parameters = self.chain.parameters();
-        let mut mesh_epoch = parameters.get_epoch_index(self.chain.get_current_slot());
-        let mut saved_end_epoch = self.chain.network().first_record().epochs().end;
+    async fn save_new_records(self: Arc<Self>) {
+        let chain = &self.peers.chain;
+        let mut saved_end_epoch = chain.network().first_record().epochs().end;
         loop {
-            sleep(self.chain.get_time_until_next_slot(Duration::ZERO)).await;
-            let epoch = parameters.get_epoch_index(self.chain.get_current_slot());
-            // A `fetch_schedule` that was cancelled may have added records, too.
-            let has_new_records = self.chain.schedule.end_epoch() > saved_end_epoch;
-            if std::mem::replace(&mut mesh_epoch, epoch) != epoch || has_new_records {
+            sleep(UPDATE_INTERVAL).await;
+            if chain.schedule.end_epoch() > saved_end_epoch {
+                match self.save_schedule().await {
+                    Ok(end_epoch) => saved_end_epoch = end_epoch,
+                    // The failure is logged where it occurs.
+                    Err(_) => sleep(chain.parameters().slot_duration()).await,
+                }
+            }
+        }
+    }
+
+    async fn follow_epochs(self: Arc<Self>) {
+        let (chain, mut offers) = (&self.peers.chain, self.peers.chain.offers.subscribe());
+        let get_version = || {
+            (
+                chain.parameters().get_epoch_index(chain.get_current_slot()),
+                chain.schedule.end_epoch(),
+            )
+        };
+        let mut version = None;
+        loop {
+            let has_new_offer = offers.borrow_and_update().has_changed();
+            if version.replace(get_version()) != version || has_new_offer {
                 self.update_mesh();
             }
-            // A failure is logged where it occurs, and the next slot tries again.
-            if has_new_records && let Ok(end_epoch) = self.save_schedule().await {
-                saved_end_epoch = end_epoch;
-            }
+            sleep(chain.get_time_until_next_slot(Duration::ZERO).min(UPDATE_INTERVAL)).await;
         }
     }
 
     fn update_mesh(&self) {
-        self.fetcher.endpoint.set_validators(self.list_mesh_peers().into_values().collect());
+        self.peers.endpoint.set_validators(self.list_mesh_peers().into_values().collect());
     }
 
     /// Returns the validators of the previous, current and next epochs, which JAMNP-S connects.
     fn list_mesh_peers(&self) -> BTreeMap<Public, PeerDetails> {
+        let Peers { chain, endpoint } = &self.peers;
+        let current = chain.get_epoch_at(chain.get_current_slot());
         let mut rosters: Vec<_> =
-            self.chain.get_adjacent_epochs().map(|epoch| epoch.roster().clone()).collect();
+            chain.get_adjacent_epochs().map(|epoch| epoch.roster().clone()).collect();
         if rosters.is_empty() {
-            rosters.push(self.chain.schedule.get_last_record().roster);
+            rosters.push(chain.schedule.get_last_record().roster);
         }
         // A validator that changes its address is reached at the one of the current epoch.
-        rosters.extend(
-            self.chain
-                .get_epoch_at(self.chain.get_current_slot())
-                .map(|epoch| epoch.roster().clone()),
-        );
+        rosters.extend(current.iter().map(|epoch| epoch.roster().clone()));
         rosters.dedup();
         let validators = rosters.iter().flat_map(|roster| &roster.validators);
         let mut peers: BTreeMap<_, _> =
             validators.map(|validator| (validator.ed25519, validator.to_peer())).collect();
-        if self.chain.get_epoch_at(self.chain.get_current_slot()).is_none() {
-            // The endpoint dials a validator at its mesh address, which an old record may have wrong.
-            for peer in &self.bootstrap_peers {
-                peers.entry(peer.id.0).and_modify(|known| known.addr = peer.addr);
-            }
+        // The endpoint dials a validator at its mesh address, which a record may have wrong. The ledger
+        // needs those connections to make the correction final.
+        let offered = chain.list_next_records(chain.schedule.end_epoch(), usize::MAX).0.pop();
+        let corrections = (offered.iter().flat_map(|signed| &signed.record.roster.validators))
+            .map(Validator::to_peer)
+            .filter(|peer| !endpoint.get_peer_state(&peer.id).is_connected);
+        let bootstrap_peers = self.bootstrap_peers.iter().filter(|_| current.is_none()).cloned();
+        for peer in corrections.chain(bootstrap_peers) {
+            peers.entry(peer.id.0).and_modify(|known| known.addr = peer.addr);
         }
         peers
     }
 }
 
-/// Returns the mesh to the schedule's addresses when it is dropped.
-struct MeshGuard<'a>(&'a ScheduleFollower);
-
-impl Drop for MeshGuard<'_> {
-    fn drop(&mut self) {
-        self.0.update_mesh();
-    }
-}
-
-/// Returns the number of new records.
-fn add_offered_records(schedule: &Schedule, message: &[u8]) -> Result<usize, RequestError> {
+/// Returns the epoch at which the offered records end, or zero if they do not follow the schedule.
+fn add_offered_records(chain: &Chain, message: &[u8]) -> Result<EpochIndex, RequestError> {
     let records: RecordList = codec::decode(message)?;
     if records.0.len() > MAX_LISTED_RECORDS {
         return Err(Reason::Oversize.into());
     }
-    match schedule.extend(records) {
-        // After a gap, the reply tells the peer where to continue.
+    let end_epoch = records.0.last().map_or(0, |signed| signed.record.epochs().end);
+    match chain.add_offer(records) {
+        Ok(()) => Ok(end_epoch),
+        // The reply tells the peer where to continue.
         Err(ScheduleError::Gap { .. }) => Ok(0),
-        result => result.map_err(refuse_records),
+        Err(error) => {
+            tracing::debug!(%error, "refused schedule records");
+            Err(Reason::Unauthorized.into())
+        }
     }
-}
-
-fn refuse_records(error: ScheduleError) -> RequestError {
-    tracing::debug!(%error, "refused schedule records");
-    Reason::Unauthorized.into()
 }

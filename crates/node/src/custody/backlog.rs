@@ -1,7 +1,6 @@
 //! All that `repair` knows of custody: which reports may be repaired, and which shards are taken.
 //!
-//! A report may be repaired once its guarantee is stored, unless it is withdrawn. Ingest checks that
-//! again when the shard arrives.
+//! A report may be repaired once its guarantee is stored, unless the ledger has decided against it.
 
 use std::{future::ready, sync::Arc};
 
@@ -28,7 +27,7 @@ pub struct MissingShard {
     pub guarantee: VerifiedGuarantee,
     /// Otherwise rebuilding it has failed, and only earlier holders of the index are asked.
     pub may_rebuild: bool,
-    /// Whether a poll of all validators has found enough holders since such a failure.
+    /// Whether it may have enough holders despite such a failure, by a poll or by the ledger.
     pub is_recoverable: bool,
 }
 
@@ -78,8 +77,7 @@ impl Backlog {
             let verdicts = verdicts.lock();
             let may_copy = position.anchor_slot < copied_end
                 && !verdicts.get(position).is_some_and(Verdict::rules_out_handover);
-            (may_copy || verdicts.may_rebuild(position))
-                && !synchronizer.custody.seals.is_withdrawn(position)
+            may_copy || verdicts.may_rebuild(position)
         });
         if positions.is_empty() || !synchronizer.can_store_shards() {
             return Vec::new();
@@ -95,7 +93,7 @@ impl Backlog {
                 Lookup::GuaranteeMissing if may_rebuild => self.search_guarantee(position).await?,
                 Lookup::GuaranteeMissing | Lookup::Held => return None,
             };
-            let is_recoverable = verdict == Some(Verdict::Recoverable);
+            let is_recoverable = matches!(verdict, Some(Verdict::Recoverable | Verdict::Pending));
             Some(MissingShard { guarantee, may_rebuild, is_recoverable })
         };
         let shards = Vec::from_iter(positions.into_iter().zip(lookups).map(find_shard));

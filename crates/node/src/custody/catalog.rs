@@ -7,21 +7,23 @@ use coreguard_coding::{Shard, ShardDigest};
 use coreguard_protocol::{
     CoreIndex, Reason, SegmentTreeRoot, Slot, VerifiedGuarantee, WorkPackageHash, WorkReportHash,
     messages::{
-        ExpiredKey, GuaranteeKey, HoldingsRequest, ListPosition, ListRequest,
-        MAX_GUARANTEES_PER_KEY, MAX_HOLDINGS, MAX_LISTED_GUARANTEES, MAX_REQUESTED_POSITIONS,
-        SealScope, SegmentShardsRequest, ShardParts, ShardRequest, SurveyRequest,
+        GuaranteeKey, HoldingsRequest, ListPosition, ListRequest, MAX_GUARANTEES_PER_KEY,
+        MAX_HOLDINGS, MAX_LISTED_GUARANTEES, MAX_REQUESTED_POSITIONS, SegmentShardsRequest,
+        ShardParts, ShardRequest, SurveyRequest,
     },
 };
 use coreguard_store::{Key, Position, ShardData, Store, StoredRecord, Summary};
 use parking_lot::Mutex;
 
 use super::record::{AssurableShard, VerifiedShard, decode_guarantee, decode_proof};
-use crate::request::RequestError;
+use crate::{chain::Chain, migration::UnclaimedReports, request::RequestError};
 
 #[derive(Clone)]
 pub struct Catalog {
     pub(super) store: Arc<Store>,
-    /// The checkpoint of the closed slots, if only the rebuilt index can show whether entries are lost.
+    pub(super) chain: Arc<Chain>,
+    pub(super) unclaimed: Arc<UnclaimedReports>,
+    /// The checkpoint of the saved cursor, if only the rebuilt index can show whether entries are lost.
     pub(super) unverified_checkpoint: Arc<Mutex<Option<Bytes>>>,
 }
 
@@ -37,6 +39,12 @@ impl Catalog {
         self.store.is_indexed() && self.unverified_checkpoint.lock().is_none()
     }
 
+    /// Returns whether the shard at `position` counts only if the ledger has certified its report. It
+    /// does not block.
+    pub fn is_unclaimed(&self, position: ListPosition) -> bool {
+        self.unclaimed.contains(position)
+    }
+
     /// Returns whether the store can tell that it has no other record with `key` than those it finds.
     pub fn can_deny(&self, key: GuaranteeKey) -> Result<bool, RequestError> {
         Ok(!self.store.has_damaged_head(to_store_key(key))?)
@@ -50,55 +58,6 @@ impl Catalog {
     ) -> Result<Vec<VerifiedGuarantee>, RequestError> {
         let newest = self.store.iterate_matches(to_store_key(key), 0)?.rev();
         newest.take(MAX_GUARANTEES_PER_KEY).map(|record| decode_guarantee(&record?)).collect()
-    }
-
-    /// Returns, for each of `keys`, up to two distinct segments roots of the reports whose shard is or
-    /// was held, and that are anchored before `anchor_slot_end`.
-    pub fn find_expired_roots(
-        &self,
-        keys: &[ExpiredKey],
-        anchor_slot_end: Slot,
-    ) -> Result<Vec<Vec<SegmentTreeRoot>>, RequestError> {
-        self.check_index()?;
-        let find_roots = |&key: &ExpiredKey| {
-            let (store_key, core, anchors) = match key {
-                ExpiredKey::Package { hash, core, anchor_slot } => {
-                    let end = anchor_slot_end.min(anchor_slot.saturating_add(1));
-                    (Key::Package(hash.0), Some(core), anchor_slot..end)
-                }
-                ExpiredKey::SegmentsRoot(root) => {
-                    (Key::SegmentsRoot(root.0), None, 0..anchor_slot_end)
-                }
-            };
-            let mut roots = BTreeSet::new();
-            // Records come first, because their roots are saved before they are deleted.
-            for (index, record) in self.store.iterate_matches(store_key, anchors.start)?.enumerate()
-            {
-                let record = record?;
-                if record.entry.anchor_slot >= anchors.end {
-                    break;
-                }
-                if core.is_none_or(|core| core == record.entry.core) {
-                    roots.extend(record.shard_index().map(|_| record.entry.segments_root));
-                }
-                if core.is_none() && !roots.is_empty() {
-                    break;
-                }
-                // Only colluding guarantors repeat a package hash this often.
-                if index == MAX_HOLDINGS {
-                    return Err(Reason::Oversize.into());
-                }
-            }
-            let deleted = self.store.expired_roots();
-            roots.extend(match key {
-                ExpiredKey::Package { hash, core, anchor_slot } => {
-                    deleted.find_matching_roots(hash.0, core, anchor_slot)?
-                }
-                ExpiredKey::SegmentsRoot(_) => deleted.find_roots(&[store_key])?.remove(0),
-            });
-            Ok(roots.into_iter().take(2).map(Into::into).collect())
-        };
-        keys.iter().map(find_roots).collect()
     }
 
     /// Returns the highest anchor slot of a deleted shard with segments root `root`.
@@ -126,7 +85,7 @@ impl Catalog {
         packages.iter().map(is_repeated).collect()
     }
 
-    /// Returns one page of the reports whose shard is held.
+    /// Returns one page of the reports whose shard is stored.
     pub fn list_holdings(
         &self,
         SurveyRequest { key, mut after }: SurveyRequest,
@@ -158,15 +117,35 @@ impl Catalog {
         Ok(self.store.summarize_all(&positions)?)
     }
 
+    /// Returns whether the shard of each of `positions` is stored, and its report is not unclaimed.
+    pub fn check_shards(&self, positions: &[ListPosition]) -> Result<Vec<bool>, RequestError> {
+        self.check_index()?;
+        let claims =
+            positions.iter().zip(self.summarize_all(positions)?).map(|(&position, summary)| {
+                summary.is_some_and(|found| found.has_shard) && !self.is_unclaimed(position)
+            });
+        Ok(claims.collect())
+    }
+
+    /// Keeps the `positions` that the index lacks. Repair replaces a damaged guarantee, which it has.
+    pub(super) fn select_absent(
+        &self,
+        mut positions: BTreeSet<ListPosition>,
+    ) -> Result<BTreeSet<ListPosition>, RequestError> {
+        self.check_index()?;
+        for slot in BTreeSet::from_iter(positions.iter().map(|position| position.anchor_slot)) {
+            self.visit_summaries(slot..slot.saturating_add(1), &BTreeSet::new(), |entry| {
+                positions.remove(&to_list_position((entry.anchor_slot, entry.report_hash)));
+                true
+            })?;
+        }
+        Ok(positions)
+    }
+
     /// Returns the record that holds the requested shard.
     pub fn find_shard(&self, request: ShardRequest) -> Result<StoredRecord, RequestError> {
-        for record in self.store.iterate_matches(Key::ErasureRoot(request.erasure_root.0), 0)? {
-            let record = record?;
-            if record.shard_index() == Some(request.shard_index) {
-                return Ok(record);
-            }
-        }
-        Err(Reason::NotFound.into())
+        let key = Key::ErasureRoot(request.erasure_root.0);
+        Ok(self.store.find_shard(key, request.shard_index)?.ok_or(Reason::NotFound)?)
     }
 
     /// Returns the record of each of `parts`, and starts to read their segment shards. After a record
@@ -204,11 +183,15 @@ impl Catalog {
             .collect())
     }
 
-    /// Returns the whole listing of `scope`. Damage excludes no report.
-    pub(super) fn list_scope(&self, scope: &SealScope) -> Result<Vec<ListPosition>, RequestError> {
+    /// Returns the whole listing of `core` in `anchor_slots`. Damage excludes no report.
+    pub(super) fn list_core(
+        &self,
+        core: CoreIndex,
+        anchor_slots: Range<Slot>,
+    ) -> Result<Vec<ListPosition>, RequestError> {
         self.check_index()?;
         let mut positions = Vec::new();
-        self.visit_summaries(scope.anchor_slots.clone(), &scope.cores, |entry| {
+        self.visit_summaries(anchor_slots, &[core].into(), |entry| {
             positions.push(to_list_position((entry.anchor_slot, entry.report_hash)));
             true
         })?;
@@ -276,19 +259,30 @@ impl Catalog {
         })
     }
 
-    /// Returns whether the held shards in the range of `request` are exactly those that it names.
-    pub fn check_holdings(&self, request: &HoldingsRequest) -> Result<bool, RequestError> {
+    /// Returns whether the held shards in the range of `request` are exactly those that it names, and
+    /// all pass `confirm_shard`.
+    pub fn check_holdings(
+        &self,
+        request: &HoldingsRequest,
+        mut confirm_shard: impl FnMut(CoreIndex, ListPosition) -> Result<bool, RequestError>,
+    ) -> Result<bool, RequestError> {
         let HoldingsRequest { first, last, cores, .. } = request;
         let anchor_slots = first.anchor_slot..last.anchor_slot.saturating_add(1);
         let mut held = Vec::new();
         self.visit_summaries(anchor_slots, cores, |entry| {
             let position = to_list_position((entry.anchor_slot, entry.report_hash));
             held.extend(
-                (entry.has_shard && (first..=last).contains(&&position)).then_some(position),
+                (entry.has_shard && (first..=last).contains(&&position))
+                    .then_some((position, entry.core)),
             );
             held.len() <= MAX_REQUESTED_POSITIONS
         })?;
-        Ok(held.len() <= MAX_REQUESTED_POSITIONS && request.is_match(&held))
+        let positions = Vec::from_iter(held.iter().map(|&(position, _)| position));
+        let mut is_match = held.len() <= MAX_REQUESTED_POSITIONS && request.is_match(&positions);
+        for (position, core) in held {
+            is_match = is_match && confirm_shard(core, position)?;
+        }
+        Ok(is_match)
     }
 
     /// Concatenates the segment shards at `indices`.

@@ -1,10 +1,13 @@
 //! The store, in the ledger's types. Every method blocks on the disk.
 
 use coreguard_ledger::Entry;
-use coreguard_protocol::{Reason, Slot, codec, messages::MAX_LISTED_GUARANTEES};
+use coreguard_protocol::{
+    Reason, Slot, codec,
+    messages::{ListPosition, MAX_LISTED_GUARANTEES},
+};
 use coreguard_store::{Key, Store, StoredRecord, Summary};
 
-use super::Catalog;
+use super::{Catalog, adoption::get_position};
 use crate::request::RequestError;
 
 /// The slot before which records may be lost, or `Slot::MAX` until the network's time is known.
@@ -14,7 +17,7 @@ const LOST_END_STATE: &str = "lost-end";
 #[derive(Default)]
 pub struct EntryPage {
     pub held: Vec<Entry>,
-    /// Those whose shard may be damaged.
+    /// Those whose shard may be damaged, is unclaimed, or is of another index.
     pub doubtful: Vec<Entry>,
     /// Those whose head is damaged, in ascending slots. They lack the package hash and segments root.
     pub unreadable: Vec<Entry>,
@@ -33,7 +36,7 @@ fn save_lost_end(store: &Store, lost_end: Slot) {
     }
 }
 
-fn to_entry(record: &StoredRecord) -> Entry {
+pub(super) fn to_entry(record: &StoredRecord) -> Entry {
     let coreguard_store::Entry {
         core, anchor_slot, report_hash, package_hash, segments_root, ..
     } = record.entry;
@@ -41,13 +44,31 @@ fn to_entry(record: &StoredRecord) -> Entry {
 }
 
 impl Catalog {
+    /// A key that has returned at another index still stores shards of the earlier one.
+    fn has_own_shard(&self, record: &StoredRecord) -> bool {
+        let get_expected = |own| self.chain.parameters().get_shard_index(record.entry.core, own);
+        let expected = self.chain.get_own_index().map(get_expected);
+        record.shard_index().is_some_and(|index| expected.is_none_or(|expected| index == expected))
+    }
+
+    fn is_held(&self, record: &StoredRecord) -> bool {
+        self.has_own_shard(record) && !self.is_unclaimed(get_position(&to_entry(record)))
+    }
+
+    /// Returns the entry of the report at `position`, if its shard is stored.
+    pub fn find_entry_at(&self, position: ListPosition) -> Result<Option<Entry>, RequestError> {
+        let record = self.find_at(position)?.filter(|record| self.has_own_shard(record));
+        Ok(record.as_ref().map(to_entry))
+    }
+
     /// Returns whether the shard of a report that matches `entry` is stored. It fails if damage may
     /// hide that shard, because a local loss must not become a denial.
     pub fn find_entry(&self, entry: &Entry) -> Result<bool, RequestError> {
         self.check_index()?;
         let is_certain = match self.store.find_at((entry.anchor_slot, entry.report_hash))? {
             Some(record) if to_entry(&record) != *entry => true,
-            Some(record) if record.shard_index().is_some() => return Ok(true),
+            Some(record) if self.is_held(&record) => return Ok(true),
+            Some(record) if record.shard_index().is_some() => false,
             Some(_) => self.get_stats().damaged_count == 0,
             None => !self.store.has_damaged_head(Key::Report(entry.report_hash))?,
         };
@@ -71,6 +92,11 @@ impl Catalog {
         Ok(lost_end)
     }
 
+    /// Returns the slot before which any release has deleted reports as expired, or zero.
+    pub fn load_deleted_end(&self) -> Slot {
+        self.store.read_expired_end()
+    }
+
     /// Returns one page of the stored reports from `start_slot` on.
     pub fn list_entries(&self, start_slot: Slot) -> Result<EntryPage, RequestError> {
         self.check_index()?;
@@ -89,7 +115,7 @@ impl Catalog {
         for summary in summaries.into_iter().filter(|summary| summary.has_shard || has_damage) {
             let Summary { core, anchor_slot, report_hash, .. } = summary;
             match self.store.find_at((anchor_slot, report_hash))? {
-                Some(record) if record.shard_index().is_some() => page.held.push(to_entry(&record)),
+                Some(record) if self.is_held(&record) => page.held.push(to_entry(&record)),
                 Some(record) => page.doubtful.push(to_entry(&record)),
                 None => page.unreadable.push(Entry {
                     core,

@@ -16,22 +16,21 @@ use super::{
     Catalog,
     parents::NamedParents,
     record::{AssurableShard, build_record},
-    seals::Seals,
     verifier::{Arrival, Origin, Verdict, Verifier},
 };
 use crate::{
     Event, chain::Chain, events::EventSender, limits::LoadMonitor, request::RequestError,
-    supervisor::Supervisor,
+    supervisor::Supervisor, timing::SHORT_COMMIT_INTERVAL,
 };
 
 const QUEUE_CAPACITY: usize = 4_096;
 const MAX_REQUESTS_PER_COMMIT: usize = 256;
 /// A commit of this many shards has little fixed cost left to share, and waits for no more.
-const SUFFICIENT_REQUEST_COUNT: usize = 10;
+const SUFFICIENT_ARRIVAL_COUNT: usize = 10;
 /// After an idle period, this many commits can follow the first one without delay.
 const COMMIT_BURST: u32 = 2;
-/// Relays batch shards of up to this length.
-const MAX_UNDEFERRED_SHARD_LEN: usize = 4 << 10;
+/// That of about 2 MB at 1,023 validators. Such a package may be due within a second.
+const MAX_SMALL_SHARD_LEN: usize = 12 << 10;
 /// A shard of this length is verified in a job of its own, which overlaps the commit in progress.
 const MIN_SEPARATE_SHARD_LEN: usize = 512 << 10;
 
@@ -51,16 +50,42 @@ impl Stored {
 pub type Outcome = Result<Stored, RequestError>;
 
 struct CommitRequest {
-    origin: Origin,
     arrivals: Arrivals,
-    /// Whether the request may wait for others to share its commit.
-    is_deferrable: bool,
+    deferral: Deferral,
     reply: oneshot::Sender<Vec<Outcome>>,
+}
+
+/// How long a request may wait for others to share its commit.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Deferral {
+    None,
+    Short,
+    Long,
+}
+
+impl Deferral {
+    fn select(origin: Origin, arrival: &Arrival) -> Self {
+        // Imports wait for bare guarantees, and repair makes its own batches.
+        match (origin, arrival.get_shard_len()) {
+            (Origin::Admitted, _) | (_, 0) => Self::None,
+            (Origin::Live, ..=MAX_SMALL_SHARD_LEN) => Self::Short,
+            (Origin::Live, _) => Self::Long,
+        }
+    }
 }
 
 enum Arrivals {
     Unverified(Vec<(Origin, Arrival)>),
     Verified(Vec<Verdict>),
+}
+
+impl Arrivals {
+    fn len(&self) -> usize {
+        match self {
+            Self::Unverified(arrivals) => arrivals.len(),
+            Self::Verified(verdicts) => verdicts.len(),
+        }
+    }
 }
 
 pub struct Ingest {
@@ -72,7 +97,6 @@ pub struct Ingest {
 impl Ingest {
     pub(super) fn start(
         catalog: Catalog,
-        seals: Arc<Seals>,
         chain: Arc<Chain>,
         load: Arc<LoadMonitor>,
         events: EventSender,
@@ -83,7 +107,6 @@ impl Ingest {
         let parents = Arc::<NamedParents>::default();
         let committer = Committer {
             catalog,
-            seals,
             chain,
             events,
             verifier: verifier.clone(),
@@ -103,9 +126,8 @@ impl Ingest {
         origin: Origin,
         arrivals: Vec<Arrival>,
     ) -> Result<Vec<Outcome>, Reason> {
-        // Several arrivals have already waited for each other, and imports wait for bare guarantees.
-        let is_deferrable = origin == Origin::Live
-            && matches!(&arrivals[..], [arrival] if arrival.get_shard_len() > MAX_UNDEFERRED_SHARD_LEN);
+        let deferrals = arrivals.iter().map(|arrival| Deferral::select(origin, arrival));
+        let Some(deferral) = deferrals.min() else { return Ok(Vec::new()) };
         let is_large =
             arrivals.iter().any(|arrival| arrival.get_shard_len() >= MIN_SEPARATE_SHARD_LEN);
         let arrivals = arrivals.into_iter().map(|arrival| (origin, arrival)).collect();
@@ -118,30 +140,35 @@ impl Ingest {
             Arrivals::Unverified(arrivals)
         };
         let (reply, outcomes) = oneshot::channel();
-        let request = CommitRequest { origin, arrivals, is_deferrable, reply };
+        let request = CommitRequest { arrivals, deferral, reply };
         // Both channels close only at shutdown.
         self.requests.send(request).await.map_err(|_| Reason::LocalFailure)?;
         outcomes.await.map_err(|_| Reason::LocalFailure)
     }
 }
 
-/// Returns the requests for the next commit, or none at shutdown. While all are deferrable, it
-/// collects more until it has enough or `limiter` allows a commit.
+/// Returns the requests for the next commit, or none at shutdown. It collects more until it has enough,
+/// until `limiter` allows a commit, or until `short_deadline` if one has a short deferral.
 async fn collect_requests(
     receiver: &mut mpsc::Receiver<CommitRequest>,
     limiter: &RateLimiter,
+    short_deadline: Instant,
 ) -> Vec<CommitRequest> {
     let mut requests = Vec::new();
     receiver.recv_many(&mut requests, MAX_REQUESTS_PER_COMMIT).await;
     let now = Instant::now();
-    let deadline = now + limiter.get_delay(now);
-    while now < deadline
-        && requests.len() < SUFFICIENT_REQUEST_COUNT
-        && requests.iter().all(|request| request.is_deferrable)
+    let long_deadline = now + limiter.get_delay(now);
+    while requests.iter().map(|request| request.arrivals.len()).sum::<usize>()
+        < SUFFICIENT_ARRIVAL_COUNT
     {
+        let deadline = match requests.iter().map(|request| request.deferral).min() {
+            None | Some(Deferral::None) => now,
+            Some(Deferral::Short) => short_deadline.min(long_deadline),
+            Some(Deferral::Long) => long_deadline,
+        };
         let limit = MAX_REQUESTS_PER_COMMIT - requests.len();
-        if !matches!(timeout_at(deadline, receiver.recv_many(&mut requests, limit)).await, Ok(1..))
-        {
+        let next = receiver.recv_many(&mut requests, limit);
+        if deadline <= Instant::now() || !matches!(timeout_at(deadline, next).await, Ok(1..)) {
             break;
         }
     }
@@ -150,7 +177,6 @@ async fn collect_requests(
 
 struct Committer {
     catalog: Catalog,
-    seals: Arc<Seals>,
     chain: Arc<Chain>,
     events: EventSender,
     verifier: Arc<Verifier>,
@@ -161,16 +187,17 @@ impl Committer {
     async fn run(mut self, mut receiver: mpsc::Receiver<CommitRequest>, load: Arc<LoadMonitor>) {
         let interval = self.chain.timing.commit_interval;
         let mut limiter = RateLimiter::new(COMMIT_BURST * interval);
+        let mut short_deadline = Instant::now();
         loop {
-            let requests = collect_requests(&mut receiver, &limiter).await;
+            let requests = collect_requests(&mut receiver, &limiter, short_deadline).await;
             if requests.is_empty() {
                 return;
             }
             limiter.force_charge(Instant::now(), interval);
-            let origins = requests.iter().map(|request| request.origin).collect();
+            short_deadline = Instant::now() + load.scale_duration(SHORT_COMMIT_INTERVAL);
             let (arrivals, replies): (Vec<_>, Vec<_>) =
                 requests.into_iter().map(|request| (request.arrivals, request.reply)).unzip();
-            let job = run_blocking(Pool::Short, move || (self.commit(origins, arrivals), self));
+            let job = run_blocking(Pool::Short, move || (self.commit(arrivals), self));
             let outcomes;
             (outcomes, self) = load.monitor_commit(job).await;
             for (reply, outcomes) in replies.into_iter().zip(outcomes) {
@@ -181,35 +208,24 @@ impl Committer {
     }
 
     /// Returns the outcomes of each of `requests`.
-    fn commit(&self, origins: Vec<Origin>, requests: Vec<Arrivals>) -> Vec<Vec<Outcome>> {
+    fn commit(&self, requests: Vec<Arrivals>) -> Vec<Vec<Outcome>> {
         let (verdicts, mut records) = (self.verify_requests(requests), Vec::new());
-        let (sealed_end, _commit) = self.seals.begin_commit();
-        let closure = self.seals.get_closure();
-        let mut add_record = |origin, verdict: Verdict| {
+        let mut add_record = |verdict: Verdict| {
             let (guarantee, shard) = verdict?;
-            if origin == Origin::Live && guarantee.anchor_slot() < sealed_end
-                || shard.is_some() && closure.withdrawn.contains(&(&guarantee).into())
-            {
-                return Err(Reason::StaleAnchor.into());
-            }
             let shard_index = shard.as_ref().map(|shard| shard.index);
             records.push(build_record(self.chain.parameters(), &guarantee, shard));
             Ok(Stored { guarantee, shard_index })
         };
-        let mut outcomes: Vec<Vec<Outcome>> = (origins.into_iter().zip(verdicts))
-            .map(|(origin, verdicts)| {
-                verdicts.into_iter().map(|verdict| add_record(origin, verdict)).collect()
-            })
-            .collect();
+        let mut outcomes: Vec<Vec<Outcome>> =
+            verdicts.map(|verdicts| verdicts.into_iter().map(&mut add_record).collect()).collect();
         let durability = self.catalog.store.append(&records).map_err(RequestError::from);
-        // In a sealed slot, a record with a shard follows one of its guarantee.
-        let new_reports = (records.iter())
-            .filter(|record| record.shard.is_none() || record.entry.anchor_slot >= sealed_end);
-        self.seals.invalidate_digests(new_reports.map(|record| record.entry.anchor_slot));
         for outcome in outcomes.iter_mut().flatten() {
             let Ok(Stored { guarantee, shard_index }) = outcome else { continue };
             self.parents.add_child(guarantee);
-            if durability.is_ok() && shard_index.is_some() {
+            if durability.is_ok()
+                && shard_index.is_some()
+                && !self.catalog.is_unclaimed((&*guarantee).into())
+            {
                 self.chain.add_held_entry(guarantee);
             }
             match durability {
@@ -247,26 +263,29 @@ mod tests {
 
     use tokio::time::sleep_until;
 
-    use super::*;
+    use super::{
+        Deferral::{Long, Short},
+        *,
+    };
 
-    /// Sends a request at each `(time_ms, is_deferrable)`. Returns when the first commit starts,
-    /// and its request count, if the limiter's delay is `delay_ms`.
-    async fn run_collection(delay_ms: u64, arrivals: &[(u64, bool)]) -> (u128, usize) {
+    /// Sends a request at each `(time_ms, deferral)`. Returns when the first commit starts,
+    /// and its request count, if the limiter's delay is `delay_ms` and short deferrals end at 12 ms.
+    async fn run_collection(delay_ms: u64, arrivals: &[(u64, Deferral)]) -> (u128, usize) {
         let (sender, mut receiver) = mpsc::channel(QUEUE_CAPACITY);
         let (start, mut limiter) = (Instant::now(), RateLimiter::default());
         limiter.force_charge(start, Duration::from_millis(delay_ms));
         let send_requests = async {
-            for &(time_ms, is_deferrable) in arrivals {
+            for &(time_ms, deferral) in arrivals {
                 sleep_until(start + Duration::from_millis(time_ms)).await;
-                let (arrivals, reply) = (Arrivals::Verified(Vec::new()), oneshot::channel().0);
-                sender
-                    .send(CommitRequest { origin: Origin::Live, arrivals, is_deferrable, reply })
-                    .await
-                    .unwrap();
+                let arrivals = Arrivals::Verified(vec![Err(Reason::BadShard.into())]);
+                let reply = oneshot::channel().0;
+                sender.send(CommitRequest { arrivals, deferral, reply }).await.unwrap();
             }
         };
         let collect = async {
-            let request_count = collect_requests(&mut receiver, &limiter).await.len();
+            let short_deadline = start + Duration::from_millis(12);
+            let request_count =
+                collect_requests(&mut receiver, &limiter, short_deadline).await.len();
             (start.elapsed().as_millis(), request_count)
         };
         // Otherwise Tokio interrupts simultaneous sends after 128 of them.
@@ -275,12 +294,24 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn only_deferrable_requests_after_recent_commits_wait() {
-        let arrivals = [(5, true), (10, true), (20, true), (40, true)];
+        let arrivals = [(5, Long), (10, Long), (20, Long), (40, Long)];
         assert_eq!(run_collection(0, &arrivals).await, (5, 1));
         assert_eq!(run_collection(30, &arrivals).await, (30, 3));
-        assert_eq!(run_collection(30, &[(5, true), (10, false), (20, true)]).await, (10, 2));
-        let every_millisecond = Vec::from_iter((1..20).map(|time_ms| (time_ms, true)));
+        assert_eq!(
+            run_collection(30, &[(5, Long), (10, Deferral::None), (20, Long)]).await,
+            (10, 2)
+        );
+        let every_millisecond = Vec::from_iter((1..20).map(|time_ms| (time_ms, Long)));
         assert_eq!(run_collection(30, &every_millisecond).await, (10, 10));
-        assert_eq!(run_collection(30, &[(5, true); 300]).await, (5, MAX_REQUESTS_PER_COMMIT));
+        assert_eq!(run_collection(30, &[(5, Long); 300]).await, (5, MAX_REQUESTS_PER_COMMIT));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn small_shard_shortens_the_wait_of_its_commit() {
+        let arrivals = [(5, Long), (8, Short), (11, Long), (20, Short)];
+        assert_eq!(run_collection(30, &arrivals).await, (12, 3));
+        assert_eq!(run_collection(10, &arrivals).await, (10, 2));
+        assert_eq!(run_collection(0, &arrivals[1..]).await, (8, 1));
+        assert_eq!(run_collection(30, &[(5, Long), (20, Short), (21, Short)]).await, (20, 2));
     }
 }

@@ -12,7 +12,7 @@ use std::{
 };
 
 use coreguard_protocol::{
-    Reason, Slot, ValIndex,
+    Slot, ValIndex,
     messages::{
         CustodyStatus, ListPosition, MAX_INCOMPLETE_RANGE_COUNT, RepairStatus, merge_slot_ranges,
     },
@@ -57,8 +57,10 @@ struct State {
     total_count: usize,
     /// The anchor slots that repair has yet to visit.
     queue: BTreeSet<Slot>,
-    /// The anchor slots that had an unsure report before the last count, which may be stored since.
-    unsure_slots: BTreeSet<Slot>,
+    /// The last slot that the descending pass through `queue` has taken.
+    pass_cursor: Option<Slot>,
+    /// Whether the last slot was taken ahead of that pass.
+    has_overtaken: bool,
     /// `None` until every slot has been counted.
     summary: Option<Summary>,
 }
@@ -68,8 +70,6 @@ struct Summary {
     missing_count: usize,
     unrecoverable_count: usize,
     first_missing_anchor: Slot,
-    /// The first anchor slot with a missing shard that a predecessor may supply.
-    first_handover_anchor: Slot,
 }
 
 impl State {
@@ -86,6 +86,17 @@ impl State {
         self.total_count += missing.len();
     }
 
+    /// Takes the newest queued slot. Slots that were queued behind the pass get only every second turn,
+    /// so that they cannot starve older ones.
+    fn pop_slot(&mut self) -> Option<Slot> {
+        let newest = *self.queue.last()?;
+        let next = self.pass_cursor.and_then(|cursor| self.queue.range(..cursor).next_back());
+        let next = next.copied().unwrap_or(newest);
+        self.has_overtaken = next != newest && !self.has_overtaken;
+        let slot = if self.has_overtaken { newest } else { *self.pass_cursor.insert(next) };
+        self.queue.take(&slot)
+    }
+
     fn remove_counts(&mut self, anchors: Range<Slot>) -> BTreeMap<Slot, usize> {
         let removed: BTreeMap<_, _> =
             self.missing_counts.extract_if(anchors, |_, _| true).collect();
@@ -93,23 +104,15 @@ impl State {
         removed
     }
 
-    /// Peers may have deleted a shard before `oldest_anchor`, so an unrecoverable one is not counted.
-    fn summarize(&self, verdicts: &Verdicts, oldest_anchor: Slot) -> Summary {
-        let unrecoverable_count =
-            verdicts.count_matching(oldest_anchor..Slot::MAX, Verdict::is_unrecoverable);
-        let expired_count = verdicts.count_matching(0..oldest_anchor, Verdict::is_unrecoverable);
-        let find_first_anchor = |start: Slot, is_ignored| {
-            (self.missing_counts.range(start..))
-                .find(|&(&slot, &count)| {
-                    count > verdicts.count_matching(slot..slot + 1, is_ignored)
-                })
-                .map_or(Slot::MAX, |(&slot, _)| slot)
-        };
+    fn summarize(&self, verdicts: &Verdicts) -> Summary {
+        let unrecoverable_count = verdicts.count_matching(0..Slot::MAX, Verdict::is_unrecoverable);
+        let first_missing = self.missing_counts.iter().find(|&(&slot, &count)| {
+            count > verdicts.count_matching(slot..slot + 1, Verdict::allows_completeness)
+        });
         Summary {
-            missing_count: self.total_count.saturating_sub(expired_count + unrecoverable_count),
+            missing_count: self.total_count.saturating_sub(unrecoverable_count),
             unrecoverable_count,
-            first_missing_anchor: find_first_anchor(0, Verdict::is_proven_unrecoverable),
-            first_handover_anchor: find_first_anchor(0, Verdict::rules_out_handover),
+            first_missing_anchor: first_missing.map_or(Slot::MAX, |(&slot, _)| slot),
         }
     }
 }
@@ -137,37 +140,22 @@ fn cover_slots<I: DoubleEndedIterator<Item = Slot>>(
 
 impl Inventory {
     /// Returns fewer than `max_count` ranges that cover the slots with a missing shard that may be
-    /// recoverable, and the unsure ones.
+    /// recoverable.
     fn cover_incomplete_slots(&self, max_count: usize) -> Vec<Range<Slot>> {
         let (verdicts, state) = (self.verdicts.lock(), self.state.lock());
-        let State { missing_counts, unsure_slots, .. } = &*state;
+        let State { missing_counts, .. } = &*state;
         let is_recoverable = |&(&slot, &count): &(&Slot, &usize)| {
             count > verdicts.count_matching(slot..slot + 1, Verdict::is_proven_unrecoverable)
         };
-        let missing = cover_slots(missing_counts.len(), max_count * 3 / 4, |slots| {
+        cover_slots(missing_counts.len(), max_count, |slots| {
             missing_counts.range(slots).filter(is_recoverable).map(|(&slot, _)| slot)
-        });
-        let unsure = cover_slots(unsure_slots.len(), max_count / 5, |slots| {
-            unsure_slots.range(slots).copied()
-        });
-        [missing, unsure].concat()
+        })
     }
 
     /// Queues every anchor slot that has a missing shard.
     pub(super) fn refill(&self) {
         let mut state = self.state.lock();
-        state.queue = state.missing_counts.keys().copied().collect();
-    }
-
-    /// Makes the next refresh count the anchor slots of `positions`.
-    pub(super) fn recount(&self, positions: &[ListPosition]) {
-        let slots = positions.iter().map(|position| position.anchor_slot);
-        self.verdicts.lock().new_slots.extend(slots);
-    }
-
-    /// Returns whether a shard anchored before `slot` is missing and a predecessor may supply it.
-    pub(super) fn has_missing_before(&self, slot: Slot) -> bool {
-        self.state.lock().summary.is_some_and(|summary| summary.first_handover_anchor < slot)
+        (state.queue, state.pass_cursor) = (state.missing_counts.keys().copied().collect(), None);
     }
 
     fn expire(&self, anchor_end: Slot) {
@@ -190,28 +178,19 @@ impl Synchronizer {
 
     pub fn get_custody_status(&self) -> CustodyStatus {
         let (progress, slot) = (&self.custody.progress, self.chain.get_current_slot());
-        let oldest_anchor = self.chain.parameters().get_oldest_retained_anchor(slot);
+        let oldest_anchor = self.chain.get_retained_start();
         // A pass refreshes the inventory before it publishes its progress, so that is read first.
-        let (settled_end, synced_start) =
-            (progress.get_settled_end(), progress.get_first_synced_anchor(slot));
-        let (summary, unsure_slots) = {
-            let state = self.inventory.state.lock();
-            (state.summary, state.unsure_slots.clone())
-        };
+        let (closed_end, synced_start) =
+            (progress.get_closed_end(), progress.get_first_synced_anchor(slot));
+        let first_needed = self.custody.candidates.find_first_needed().unwrap_or(Slot::MAX);
+        let summary = self.inventory.state.lock().summary;
         let unsynced_end = summary.map_or(Slot::MAX, |_| synced_start).min(slot.saturating_add(1));
         let summary = summary.unwrap_or_default();
-        let first_undecided =
-            unsure_slots.first().into_iter().copied().fold(settled_end, Slot::min);
-        // Without a confirmed time, no slot is known to have been skipped.
-        let first_incomplete = first_undecided
-            .max(self.chain.get_expired_anchor_end())
-            .min(summary.first_missing_anchor);
-        let skipped_slots = self.custody.get_unanswered_slots();
         CustodyStatus {
-            complete_anchor_end: skipped_slots.clone().take(1).fold(first_incomplete, Slot::min),
-            unsynced_slot_count: unsynced_end.saturating_sub(oldest_anchor)
-                + unsure_slots.range(unsynced_end..).count() as Slot
-                + skipped_slots.len() as Slot,
+            complete_anchor_end: (closed_end.min(first_needed))
+                .max(self.chain.get_retained_start())
+                .min(summary.first_missing_anchor),
+            unsynced_slot_count: unsynced_end.saturating_sub(oldest_anchor),
             missing_shard_count: summary.missing_count as u64,
             unrecoverable_shard_count: summary.unrecoverable_count as u64,
             is_disk_failing: self.custody.catalog.get_stats().is_failing,
@@ -230,13 +209,12 @@ impl Synchronizer {
     pub fn get_repair_status(&self) -> RepairStatus {
         let (progress, slot) = (&self.custody.progress, self.chain.get_current_slot());
         // A pass refreshes the inventory before it publishes its progress, so that is read first.
-        let unsynced_slots = progress.get_settled_end()..progress.get_first_synced_anchor(slot);
+        let unsynced_slots = progress.get_synced_end()..progress.get_first_synced_anchor(slot);
         let is_indexed = self.custody.catalog.check_index().is_ok();
         let summary = self.inventory.state.lock().summary.filter(|_| is_indexed);
-        let mut ranges = self.inventory.cover_incomplete_slots(MAX_INCOMPLETE_RANGE_COUNT - 2);
+        let mut ranges = self.inventory.cover_incomplete_slots(MAX_INCOMPLETE_RANGE_COUNT - 1);
         ranges.push(summary.map_or(0..Slot::MAX, |_| unsynced_slots));
-        ranges.push(self.custody.get_unanswered_slots());
-        let (oldest_anchor, end) = (self.get_oldest_anchor(), slot.saturating_add(1));
+        let (oldest_anchor, end) = (self.chain.get_retained_start(), slot.saturating_add(1));
         let ranges =
             ranges.into_iter().map(|each| each.start.max(oldest_anchor)..each.end.min(end));
 
@@ -264,10 +242,9 @@ impl Synchronizer {
             Scan { own_index, first_anchor: Slot::MAX, stale_slots: BTreeSet::new() }
         });
         // The range is empty except in a new scan, and after the clock went back.
-        let (oldest, stored) = (self.get_first_repaired_anchor(), store.get_anchor_slots());
+        let (oldest, stored) = (self.chain.get_retained_start(), store.get_anchor_slots());
         stale_slots
             .extend(oldest.max(stored.start)..mem::replace(first_anchor, oldest).min(stored.end));
-        let unsure_slots = self.custody.seals.list_incomplete_slots(self.get_oldest_anchor());
         stale_slots.extend(store.take_changed_slots());
         stale_slots.extend(mem::take(&mut inventory.verdicts.lock().new_slots));
         *stale_slots = stale_slots.split_off(&oldest);
@@ -277,13 +254,11 @@ impl Synchronizer {
             let first = *stale_slots.range(limit..).next().unwrap_or(&last);
             let missing = self.list_missing(first..last + 1).await?;
             inventory.verdicts.lock().retain_missing(first..last + 1, &missing);
-            inventory.verdicts.lock().update_withdrawn(&missing, &self.custody.seals.get_closure());
             inventory.state.lock().set_missing(first..last + 1, &missing);
             stale_slots.split_off(&first);
         }
         let (verdicts, mut state) = (inventory.verdicts.lock(), inventory.state.lock());
-        state.summary = Some(state.summarize(&verdicts, self.get_oldest_anchor()));
-        state.unsure_slots = unsure_slots;
+        state.summary = Some(state.summarize(&verdicts));
         if state.total_count == 0 {
             self.transfers.throughput.lock().clear_sample();
         }
@@ -293,14 +268,13 @@ impl Synchronizer {
         Ok(())
     }
 
-    /// Empties the queue, and yields its missing shards, newest first. A slot that is queued meanwhile
-    /// goes ahead of older ones. It ends early if no shard can be stored.
+    /// Empties the queue, and yields its missing shards, newest first. It ends early if no shard can be stored.
     pub(super) fn drain_missing(&self) -> impl Stream<Item = ListPosition> {
         let slots = std::iter::from_fn(move || {
             self.can_store_shards().then_some(())?;
-            self.inventory.state.lock().queue.pop_last()
+            self.inventory.state.lock().pop_slot()
         });
-        stream::iter(slots.filter(move |&slot| slot >= self.get_first_repaired_anchor()))
+        stream::iter(slots.filter(move |&slot| slot >= self.chain.get_retained_start()))
             // After an error, the next refill queues the slot again.
             .then(move |slot| self.list_missing(slot..slot + 1))
             .flat_map(|missing| stream::iter(missing.unwrap_or_default()))
@@ -308,34 +282,6 @@ impl Synchronizer {
 
     pub(super) fn can_store_shards(&self) -> bool {
         self.chain.get_own_index().is_some() && !self.custody.catalog.get_stats().is_failing
-    }
-
-    /// A jump of the network's time ends no custody, so repair continues until deletion.
-    pub(super) fn get_first_repaired_anchor(&self) -> Slot {
-        self.get_oldest_anchor().min(self.chain.get_deletable_anchor_end())
-    }
-
-    pub(super) fn get_oldest_anchor(&self) -> Slot {
-        self.chain.parameters().get_oldest_retained_anchor(self.chain.get_current_slot())
-    }
-
-    /// As [`Self::list_missing`], for what was stored before the call. It scans only the slots in which
-    /// a shard is missing, and fails if some of `anchors` are not counted.
-    pub(super) async fn list_counted_missing(
-        &self,
-        anchors: Range<Slot>,
-    ) -> Result<Vec<ListPosition>, RequestError> {
-        self.refresh_inventory().await?;
-        if anchors.start < self.get_first_repaired_anchor() || self.chain.get_own_index().is_none()
-        {
-            return Err(Reason::NotSynced.into());
-        }
-        let has_missing =
-            |slot: &Slot| self.inventory.state.lock().missing_counts.contains_key(slot);
-        match anchors.clone().find(has_missing).zip(anchors.clone().rfind(has_missing)) {
-            Some((first, last)) => self.list_missing(first..last + 1).await,
-            None => Ok(Vec::new()),
-        }
     }
 
     /// Returns the reports in `anchors` without this validator's shard, newest first.
@@ -355,6 +301,17 @@ impl Synchronizer {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn new_slots_do_not_starve_old_ones() {
+        let mut state = State { queue: (0..4).collect(), ..State::default() };
+        let pop_slot = |new_slot| {
+            let slot = state.pop_slot().unwrap();
+            state.queue.insert(new_slot);
+            slot
+        };
+        assert_eq!(Vec::from_iter((10..17).map(pop_slot)), [3, 10, 2, 12, 1, 14, 0]);
+    }
 
     #[test]
     fn few_slots_are_covered_exactly_and_many_with_a_limited_number_of_ranges() {

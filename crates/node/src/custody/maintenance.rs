@@ -20,6 +20,11 @@ const MEMORY_RELEASE_INTERVAL_SLOTS: u64 = 16;
 const SCRUB_SAVE_INTERVAL_SLOTS: u64 = 16;
 
 impl Catalog {
+    /// Returns a slot before which no report is stored, or `None` if there is none. It does not block.
+    pub fn get_first_stored_anchor(&self) -> Option<Slot> {
+        if self.store.is_indexed() { self.store.get_anchor_slots().next() } else { Some(0) }
+    }
+
     /// Returns `record`, unless each report with its erasure root is anchored before `first_anchor`.
     pub fn check_retained(
         &self,
@@ -47,11 +52,9 @@ impl Synchronizer {
             if round % MEMORY_RELEASE_INTERVAL_SLOTS == 0 {
                 release_free_memory().await;
             }
-            let delay_slots = get_deletion_delay(self.chain.parameters());
-            let anchor_end = self.chain.get_deletable_anchor_end().saturating_sub(delay_slots);
             let (store, chain) = (self.custody.catalog.store.clone(), self.chain.clone());
             let is_save_due = round % SCRUB_SAVE_INTERVAL_SLOTS == 0;
-            let job = move || maintain(&store, &chain, anchor_end, is_save_due);
+            let job = move || maintain(&store, &chain, is_save_due);
             run_blocking(Pool::Background, job).await;
             // This starts the repair of any damage. An error is logged, and the next round retries.
             let _ = self.refresh_inventory().await;
@@ -59,16 +62,18 @@ impl Synchronizer {
     }
 }
 
-fn maintain(store: &Store, chain: &Chain, expired_anchor_end: Slot, is_save_due: bool) {
+fn maintain(store: &Store, chain: &Chain, is_save_due: bool) {
     if !store.is_indexed() {
-        return log_errors([chain.save_running_time(store.files()), store.maintain()]);
+        return log_errors([store.maintain()]);
     }
     let max_scrub_bytes =
         chain.parameters().slot_duration().as_secs_f64() * MAX_SCRUB_BYTES_PER_SECOND;
     let scrub_bytes =
         (store.get_stats().section_bytes / MIN_SCRUB_CYCLE_SLOTS).min(max_scrub_bytes as u64);
-    // A package imports only from those that are retained at its anchor slot.
-    let oldest_parent_anchor = chain.parameters().get_oldest_retained_anchor(expired_anchor_end);
+    let (head, delay_slots) =
+        (chain.get_deleting_head().unwrap_or_default(), get_deletion_delay(chain.parameters()));
+    let [expired_anchor_end, oldest_parent_anchor] =
+        [head.retained_start, head.history_start].map(|slot| slot.saturating_sub(delay_slots));
     let mut results = vec![
         // A disk that is too full for the roots must still be emptied.
         store.expired_roots().save_expiring(expired_anchor_end),
@@ -77,7 +82,6 @@ fn maintain(store: &Store, chain: &Chain, expired_anchor_end: Slot, is_save_due:
         store.expired_roots().save_expiring(expired_anchor_end),
         store.expired_roots().remove_before(oldest_parent_anchor),
         store.parent_packages().maintain(oldest_parent_anchor),
-        chain.save_running_time(store.files()),
         store.maintain(),
         store.relocate_records(expired_anchor_end),
         store.scrub(scrub_bytes as usize).map(drop),

@@ -5,63 +5,55 @@
 //! | `ingest` | The one path into the store: batches, appends and syncs |
 //! | `verifier` | Checks what ingest stores, and applies the `quota` |
 //! | `catalog` | Looks records up, and `record` defines what they hold |
-//! | `seals` | States what is held of each anchor slot, and how far that is final, with a cache of `digests` |
-//! | `checkpoint` | Reopens those slots if the store has lost entries |
+//! | `cursor` | Saves the progress, and discards it if the store has lost records |
 //! | `index_rebuild` | Rebuilds a lost index in the background |
 //! | `saved_scan` | Lets a start resume a scan of the stored reports |
 //! | `cache` | Keeps the whole data of packages that this validator signed |
-//! | `synchronizer` | Runs the tasks that compare the store with those of peers, and mend it |
+//! | `synchronizer` | Runs the tasks that compare the store with the ledger and with peers, and mend it |
 //! | `backlog` | Tells `repair` which shards are missing, and which are `awaited`, and stores them |
+//! | `expired_roots` | Finds the segments roots of expired packages, in the ledger's events and the store |
 //! | `retirement` | Decides whether this validator may stop after its replacement |
 //! | `release` | Records which of its own predecessors have stopped or are lost |
 //! | `progress` | Records how far those tasks have come |
 
-mod admission;
 mod adoption;
 mod awaited;
 mod backlog;
 mod bandwidth;
 mod cache;
+mod candidates;
 mod catalog;
-mod certification;
-mod checkpoint;
-mod digests;
-mod divergence;
+mod certified;
+mod cursor;
 mod entries;
+mod expired_roots;
 mod handover;
-mod history;
 mod index_rebuild;
 mod ingest;
-mod inheritance;
 mod inventory;
 mod maintenance;
-mod overtaken;
+mod open_slots;
 mod parents;
 mod progress;
-mod quarantine;
 mod quota;
 mod recent;
 mod record;
 mod recoverability;
 mod release;
-mod restoration;
 mod retirement;
 mod revalidation;
-mod revision;
-mod root_repair;
 mod saved_scan;
-mod seals;
 mod synchronizer;
 mod throughput;
 mod transfers;
 mod verifier;
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use coreguard_coding::Exports;
 use coreguard_protocol::{
-    SegmentTreeRoot, Tenure, VerifiedGuarantee, WorkPackageHash,
+    SegmentTreeRoot, Slot, Tenure, VerifiedGuarantee, WorkPackageHash,
     messages::{GuaranteeKey, ListPosition},
 };
 use coreguard_recovery::{LocalSource, RefinedPackage};
@@ -70,30 +62,33 @@ use parking_lot::Mutex;
 use tokio::time::sleep;
 
 use self::{
-    awaited::AwaitedShards, cache::PackageCache, ingest::Ingest, overtaken::SkippedSlots,
-    release::Releases, seals::Closure,
+    awaited::AwaitedShards, cache::PackageCache, candidates::Candidates, cursor::Cursor,
+    ingest::Ingest, release::Releases,
 };
 pub use self::{
     backlog::{Backlog, MissingShard, RepairFailure},
     bandwidth::{Bandwidth, Beneficiary},
     catalog::Catalog,
-    progress::SyncProgress,
+    handover::VerifiedHandover,
+    progress::{SyncProgress, load_state},
     record::{AssurableShard, decode_guarantee},
-    retirement::{Retirement, VerifiedHandover},
-    seals::Seals,
+    retirement::Retirement,
     synchronizer::Synchronizer,
     transfers::{Claim, Claims, get_total_len},
     verifier::{Arrival, Origin},
 };
-use crate::{chain::Chain, events::EventSender, limits::LoadMonitor, supervisor::Supervisor};
+use crate::{
+    chain::Chain, events::EventSender, limits::LoadMonitor, migration::UnclaimedReports,
+    supervisor::Supervisor,
+};
 
 /// An open data directory, split between the owners of its parts.
 pub struct DataDirectory {
     pub files: Arc<StateFiles>,
     pub signing_log: Arc<SigningLog>,
     store: Arc<Store>,
-    progress: SyncProgress,
-    closure: Closure,
+    unclaimed: UnclaimedReports,
+    cursor: Cursor,
     unverified_checkpoint: Option<Bytes>,
 }
 
@@ -105,61 +100,54 @@ impl DataDirectory {
     ) -> Result<Self, coreguard_store::Error> {
         let store = Arc::new(Store::open_without_rebuild(file_system, config, Tuning::default())?);
         let (files, signing_log) = (store.files().clone(), store.signing_log().clone());
-        let (closure, unverified_checkpoint) = Closure::recover(&store)?;
-        let settled_end = closure.unswept_start.unwrap_or(closure.closed_end);
-        let progress = SyncProgress::load(&files, if store.is_indexed() { settled_end } else { 0 });
-        Ok(Self { progress, closure, unverified_checkpoint, files, signing_log, store })
-    }
-
-    pub fn has_records(&self) -> bool {
-        !self.store.get_anchor_slots().is_empty() || !self.store.is_indexed()
+        let unclaimed = UnclaimedReports::load(files.clone())?;
+        let (cursor, unverified_checkpoint) = Cursor::recover(&store)?;
+        Ok(Self { unclaimed, cursor, unverified_checkpoint, files, signing_log, store })
     }
 }
 
 pub struct Custody {
     pub ingest: Ingest,
     pub catalog: Catalog,
-    pub seals: Arc<Seals>,
+    pub candidates: Candidates,
     pub cache: PackageCache,
     pub awaited_shards: AwaitedShards,
     pub progress: Arc<SyncProgress>,
     releases: Releases,
-    skipped_slots: SkippedSlots,
-    /// The stored guarantees that `revalidation` has found invalid under the current schedule.
-    invalid_guarantees: Mutex<BTreeSet<ListPosition>>,
+    /// Where the last run stopped, until `certified` takes it.
+    saved_cursor: Mutex<Cursor>,
+    /// The stored guarantees that `revalidation` has found invalid, each with whether it has expired.
+    invalid_guarantees: Mutex<BTreeMap<ListPosition, bool>>,
     chain: Arc<Chain>,
     load: Arc<LoadMonitor>,
 }
 
 impl Custody {
     pub fn start(
-        DataDirectory { store, progress, closure, unverified_checkpoint, .. }: DataDirectory,
+        DataDirectory { store, unclaimed, cursor, unverified_checkpoint, .. }: DataDirectory,
         cache_bytes: usize,
         chain: Arc<Chain>,
         load: Arc<LoadMonitor>,
         events: EventSender,
         supervisor: &Supervisor,
     ) -> Arc<Self> {
-        let catalog =
-            Catalog { store, unverified_checkpoint: Arc::new(unverified_checkpoint.into()) };
-        let seals = Arc::new(Seals::new(chain.clone(), catalog.clone(), closure));
+        let unverified_checkpoint = Arc::new(unverified_checkpoint.into());
+        let catalog = Catalog {
+            store,
+            chain: chain.clone(),
+            unclaimed: unclaimed.into(),
+            unverified_checkpoint,
+        };
         let this = Arc::new(Self {
-            ingest: Ingest::start(
-                catalog.clone(),
-                seals.clone(),
-                chain.clone(),
-                load.clone(),
-                events,
-                supervisor,
-            ),
+            ingest: Ingest::start(catalog.clone(), chain.clone(), load.clone(), events, supervisor),
             releases: Releases::load(catalog.store.files().clone()),
-            skipped_slots: SkippedSlots::load(catalog.store.files(), &seals.get_closure()),
+            saved_cursor: cursor.into(),
             invalid_guarantees: Mutex::default(),
             catalog,
-            seals,
+            candidates: Candidates::default(),
             cache: PackageCache::new(cache_bytes),
             awaited_shards: AwaitedShards::default(),
-            progress: Arc::new(progress),
+            progress: Arc::default(),
             chain,
             load,
         });
@@ -186,6 +174,10 @@ impl LocalSource for Custody {
     fn is_synced(&self) -> bool {
         self.progress.get_first_synced_anchor(self.chain.get_current_slot()) == 0
             && self.catalog.check_index().is_ok()
+    }
+
+    fn get_retention_slot(&self) -> Slot {
+        self.chain.get_retention_slot()
     }
 
     fn get_queueing_delay(&self) -> Duration {

@@ -263,7 +263,7 @@ impl Synchronizer {
 
     async fn keep_parent(&self, parent: PendingParent) -> Result<(), RequestError> {
         let (catalog, hash) = (self.custody.catalog.clone(), parent.hash);
-        if parent.child_anchor_slot < self.chain.get_deletable_anchor_end() {
+        if parent.child_anchor_slot < self.chain.get_retained_start() {
             return Ok(());
         }
         // A copy outlives the records of its slot by one retention period, so it serves later children.
@@ -286,15 +286,16 @@ impl Synchronizer {
         Ok(())
     }
 
-    /// Copies the package from another holder, or else reads it as an importer would. That can cost R
-    /// requests, so a holder leaves it to those of a lower rank at first, unless the parent is expiring.
+    /// Copies the package from its guarantors or another holder, or else reads it as an importer would.
+    /// That can cost R requests, so a holder leaves it to those of a lower rank at first, unless the
+    /// parent is expiring.
     async fn fetch_parent(&self, parent: PendingParent) -> Result<Package, RequestError> {
         let (catalog, hash) = (self.custody.catalog.clone(), parent.hash);
         let guarantees =
             run_blocking(Pool::Short, move || catalog.find_held_guarantees(hash)).await?;
         let copy_attempt_count = (parent.rank + 1).ilog2();
         // Twice the delays between those attempts, since each may also wait for a silent holder.
-        let expiring_end = self.get_oldest_anchor().saturating_add(2 << copy_attempt_count);
+        let expiring_end = self.chain.get_retained_start().saturating_add(2 << copy_attempt_count);
         let is_expiring = guarantees.iter().any(|each| each.anchor_slot() < expiring_end);
         let options = FetchOptions {
             source: Source::Any,
@@ -305,6 +306,14 @@ impl Synchronizer {
             self.load.pace_background(1).await;
             self.recovery.fetch_parent_package(hash, options).await.ok().flatten()
         };
+        // In a chain, all holders learn of a parent at once, so none of them has it yet.
+        if !is_expiring && let [guarantee] = &guarantees[..] {
+            self.load.pace_background(1).await;
+            if let Ok(Some(package)) = self.recovery.fetch_cached_package(guarantee, options).await
+            {
+                return Ok(package);
+            }
+        }
         if !is_expiring && let Some(package) = copy_package().await {
             return Ok(package);
         }

@@ -11,7 +11,7 @@ use std::{
 pub use coreguard_protocol::get_group_quota;
 use coreguard_protocol::{
     ChainView, CoreBudget, CoreIndex, Cost, DISTRIBUTION_SLOTS, Parameters, Reason, Slot,
-    VerifiedGuarantee, WorkReportHash, messages::SealScope,
+    VerifiedGuarantee, WorkReportHash,
 };
 
 use super::{Catalog, decode_guarantee};
@@ -30,7 +30,7 @@ impl Catalog {
         let budget = CoreBudget::find(chain, rotation.start).ok_or(Reason::UnknownEpoch)?;
         let anchor_slots = rotation.start.saturating_sub(parameters.window_slots())..rotation.end;
         let mut total_cost = 0;
-        for position in self.list_scope(&SealScope { anchor_slots, cores: [core].into() })? {
+        for position in self.list_core(core, anchor_slots)? {
             let guarantee = self.find_at(position)?.as_ref().map(decode_guarantee).transpose()?;
             let (slot, len) = guarantee.map_or((position.anchor_slot, 0), |guarantee| {
                 (guarantee.slot(), budget.measure_report(guarantee.report()))

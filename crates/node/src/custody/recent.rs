@@ -1,19 +1,17 @@
-//! Copies the guarantees that a lost push or an interruption missed, before their slots are closed.
+//! Copies the guarantees that a lost push or an interruption missed, while they may still be pushed.
 //!
 //! It asks a few random peers, so it is cheap and nothing final depends on it.
 
-use std::{collections::BTreeSet, ops::Range, sync::Arc};
+use std::{ops::Range, sync::Arc};
 
-use coreguard_network::TrafficClass;
 use coreguard_protocol::{
     DISTRIBUTION_SLOTS, PeerDetails, Reason, Slot,
-    messages::{ListPosition, ListRequest, ListResponse, MAX_LISTED_GUARANTEES, SealScope},
+    messages::{ListPosition, ListRequest, ListResponse, MAX_LISTED_GUARANTEES},
 };
 use coreguard_request::{Decision, Fanout, methods::ListGuarantees};
-use coreguard_runtime::{Pool, run_blocking};
 use tokio::time::{sleep, timeout};
 
-use super::{Origin, Synchronizer, admission::COPY_BATCH_SIZE};
+use super::{Origin, Synchronizer, adoption::COPY_BATCH_SIZE};
 use crate::{
     request::RequestError,
     timing::{BACKLOG_DELAY, COPY_HEDGE_DELAY},
@@ -27,17 +25,14 @@ const MAX_RECENT_AGE_SLOTS: Slot = 3;
 const SYNCED_LISTER_COUNT: usize = 2;
 /// The listings that suffice otherwise, as after a restart of all validators.
 const MAX_LISTER_COUNT: usize = 6;
-/// The seals that show whether an interruption has missed anything. If all validators ran a round
-/// after a common start, 1,023 of them would open 700,000 streams.
-const GAP_SAMPLE_SIZE: usize = 48;
 /// The unsettled slots of 1,023 validators fill two pages.
 const MAX_PAGE_COUNT: usize = 8;
 
 /// A peer's listing, of which every absent guarantee that may still be pushed has been copied.
 struct Listing {
     is_synced: bool,
-    /// Whether it has older guarantees that are absent, which only a round can admit.
-    has_late_entries: bool,
+    /// The end of the slots in which it has guarantees that are absent and can no longer be pushed.
+    late_end: Slot,
 }
 
 impl Synchronizer {
@@ -49,63 +44,48 @@ impl Synchronizer {
         progress.set_caught_up();
         tracing::info!(slot, "synced with peers");
         self.wait_for_index().await;
-        let mut recent = 0..0;
+        let mut recent = None;
         loop {
-            recent = self.retry(|| self.extend_recent(recent.clone())).await;
+            let slots = self.retry(|| self.extend_recent(recent.clone())).await;
             self.wait_for_inventory().await;
-            progress.set_recent(recent.clone());
+            progress.set_recent(recent.insert(slots).clone());
             sleep(self.chain.parameters().slot_duration()).await;
         }
     }
 
     /// Returns the slots that have been compared without a gap, which so far were `recent`.
-    async fn extend_recent(&self, mut recent: Range<Slot>) -> Result<Range<Slot>, RequestError> {
+    async fn extend_recent(
+        &self,
+        recent: Option<Range<Slot>>,
+    ) -> Result<Range<Slot>, RequestError> {
         let slot = self.wait_for_agreed_slot().await;
-        let (settled_limit, end) =
-            (self.get_settled_limit(slot), slot.saturating_sub(self.get_recent_age()));
+        let (first_live_anchor, end) =
+            (slot.saturating_sub(DISTRIBUTION_SLOTS), slot.saturating_sub(self.get_recent_age()));
         // Peers on the small side of a partition miss the same guarantees.
         let check_connections =
             || self.peers.is_connected_to_two_thirds().then_some(()).ok_or(Reason::NotSynced);
         check_connections()?;
-        if !(settled_limit..=slot).contains(&recent.end) {
-            let gap = self.get_first_open_anchor().min(settled_limit)..settled_limit;
-            let scope = SealScope::new(self.chain.parameters(), gap.clone(), [].into());
-            let is_sample_cheaper = GAP_SAMPLE_SIZE < self.chain.parameters().quorum();
-            // Otherwise `history` closes the gap at once.
-            let is_complete = gap.is_empty()
-                || is_sample_cheaper
-                    && scope.anchor_slots == gap
-                    && !self.find_difference(gap.clone(), GAP_SAMPLE_SIZE).await?;
-            recent = if is_complete { gap } else { settled_limit..settled_limit };
-        }
-        let has_late_entries = recent.end < end && self.compare_listings(recent.end..end).await?;
-        check_connections()?;
-        // Further slots may have become late during the comparison.
-        let late_end =
-            end.min(slot.max(self.chain.get_current_slot()).saturating_sub(DISTRIBUTION_SLOTS));
-        if has_late_entries {
-            // After a short outage, one round also closes the settled slots.
-            let open_start = self.get_first_open_anchor().min(recent.end);
-            let scope = SealScope::new(self.chain.parameters(), open_start..late_end, [].into());
-            let mut start =
-                if scope.anchor_slots.end == late_end { open_start } else { recent.end };
-            while start < late_end {
-                let answered_end = self.run_round(start..late_end).await?;
-                start = Some(answered_end).filter(|&end| end > start).ok_or(Reason::NotSynced)?;
+        // After an interruption the youngest slots have missed pushes too, and are about to count as synced.
+        let (recent, anchors) = match recent {
+            Some(recent) if (first_live_anchor..=slot).contains(&recent.end) => {
+                (recent.clone(), recent.end..end)
             }
-        }
-        Ok(recent.start..end.max(recent.end))
+            _ => (first_live_anchor..first_live_anchor, first_live_anchor..Slot::MAX),
+        };
+        let late_end = if anchors.is_empty() { 0 } else { self.compare_listings(anchors).await? };
+        check_connections()?;
+        Ok(recent.start.max(late_end)..end.max(recent.end).max(late_end))
     }
 
     /// Under load, pushes take longer. Copying their guarantees meanwhile would verify and store each
     /// twice, on every validator.
-    fn get_recent_age(&self) -> Slot {
+    pub(super) fn get_recent_age(&self) -> Slot {
         let extra_slots = self.load.get_queueing_delay().div_duration_f64(BACKLOG_DELAY) as Slot;
         MAX_RECENT_AGE_SLOTS.min(RECENT_AGE_SLOTS + extra_slots)
     }
 
-    /// Returns whether a listing has late entries.
-    async fn compare_listings(&self, anchors: Range<Slot>) -> Result<bool, RequestError> {
+    /// Returns the highest [`Listing::late_end`].
+    async fn compare_listings(&self, anchors: Range<Slot>) -> Result<Slot, RequestError> {
         let (copy_turn, mut rng) =
             (&tokio::sync::Mutex::default(), self.chain.create_rng("recent"));
         let comparisons = self.peers.sample(&mut rng).enumerate().map(|(index, peer)| {
@@ -119,7 +99,7 @@ impl Synchronizer {
         let listings = Fanout::new(comparisons, SYNCED_LISTER_COUNT)
             .widen_every(self.load.scale_duration(COPY_HEDGE_DELAY));
         let max_count = MAX_LISTER_COUNT.min(self.chain.parameters().recovery_threshold());
-        let (mut count, mut synced_count, mut has_late_entries) = (0, 0, false);
+        let (mut count, mut synced_count, mut late_end) = (0, 0, 0);
         let mut outcome = Err(Reason::NotSynced.into());
         let add_listing = |listing: Result<Option<Listing>, RequestError>| {
             match listing {
@@ -127,11 +107,11 @@ impl Synchronizer {
                 Ok(Some(listing)) => {
                     count += 1;
                     synced_count += usize::from(listing.is_synced);
-                    has_late_entries |= listing.has_late_entries;
+                    late_end = late_end.max(listing.late_end);
                     if synced_count < SYNCED_LISTER_COUNT && count < max_count {
                         return Decision::Continue;
                     }
-                    outcome = Ok(has_late_entries);
+                    outcome = Ok(late_end);
                 }
                 Err(error) => outcome = Err(error),
             }
@@ -148,40 +128,37 @@ impl Synchronizer {
         anchors: Range<Slot>,
         copy_turn: &tokio::sync::Mutex<()>,
     ) -> Result<Option<Listing>, RequestError> {
-        let Some(ListResponse { is_synced, entries }) = self.list_pages(&peer, anchors).await
+        let Some((ListResponse { is_synced, entries }, _)) = self.list_pages(&peer, anchors).await
         else {
             return Ok(None);
         };
         // Peers list the same guarantees, so the later ones usually find them stored.
         let _turn = timeout(self.load.scale_duration(COPY_HEDGE_DELAY), copy_turn.lock()).await;
-        let first_live_anchor = self.chain.get_current_slot().saturating_sub(DISTRIBUTION_SLOTS);
-        let (mut live, late): (BTreeSet<_>, BTreeSet<_>) = (self.select_absent(entries).await?)
-            .into_iter()
-            .partition(|position| position.anchor_slot >= first_live_anchor);
-        let mut unstored = live.clone();
-        while let Some(&first) = live.first() {
-            let hashes =
-                Vec::from_iter(live.iter().take(COPY_BATCH_SIZE).map(|entry| entry.report_hash));
-            let reply = self.recovery.copy_guarantees(&peer, &hashes, TrafficClass::Background);
-            let mut guarantees = reply.await.unwrap_or_default();
-            guarantees.retain(|guarantee| live.remove(&guarantee.into()));
+        let mut absent = self.select_absent(entries.into_iter().collect()).await?;
+        for batch in Vec::from_iter(absent.clone()).chunks(COPY_BATCH_SIZE) {
+            let guarantees = self.copy_guarantees(vec![peer.clone()], batch).await;
+            let is_supplied = guarantees.len() == batch.len();
             for position in self.store_guarantees(Origin::Live, guarantees).await? {
-                unstored.remove(&position);
+                absent.remove(&position);
             }
-            // A long reply is cut short, but never before its first guarantee.
-            if live.contains(&first) {
+            if !is_supplied {
                 return Ok(None);
             }
         }
         // Ingest refuses a guarantee that has become late during the copy.
         let first_live_anchor = self.chain.get_current_slot().saturating_sub(DISTRIBUTION_SLOTS);
-        let has_late_entries = !late.is_empty()
-            || unstored.first().is_some_and(|first| first.anchor_slot < first_live_anchor);
-        Ok(Some(Listing { is_synced, has_late_entries }))
+        let last_late = absent.range(..ListPosition::from_slot(first_live_anchor)).next_back();
+        Ok(Some(Listing { is_synced, late_end: last_late.map_or(0, |last| last.anchor_slot + 1) }))
     }
 
-    async fn list_pages(&self, peer: &PeerDetails, anchors: Range<Slot>) -> Option<ListResponse> {
-        let mut listing = ListResponse { is_synced: true, entries: Vec::new() };
+    /// Returns the first pages that `peer` lists of `anchors`, and the end of the slots that they cover.
+    pub(super) async fn list_pages(
+        &self,
+        peer: &PeerDetails,
+        anchors: Range<Slot>,
+    ) -> Option<(ListResponse, Slot)> {
+        let (mut listing, mut end) =
+            (ListResponse { is_synced: true, entries: Vec::new() }, anchors.end);
         for _ in 0..MAX_PAGE_COUNT {
             let (first_slot, end_slot, after) =
                 (anchors.start, anchors.end, listing.entries.last().copied());
@@ -189,28 +166,14 @@ impl Synchronizer {
             let page = self.peers.call::<ListGuarantees>(peer, &request).await.ok()?;
             listing.is_synced &= page.is_synced;
             listing.entries.extend(&page.entries);
-            if page.entries.len() < MAX_LISTED_GUARANTEES {
+            let last = page.entries.get(MAX_LISTED_GUARANTEES - 1);
+            end = last.map_or(anchors.end, |last| last.anchor_slot);
+            if last.is_none() {
                 break;
             }
         }
         let is_requested = |entry: &ListPosition| anchors.contains(&entry.anchor_slot);
-        (listing.entries.is_sorted() && listing.entries.iter().all(is_requested)).then_some(listing)
-    }
-
-    async fn select_absent(
-        &self,
-        mut positions: Vec<ListPosition>,
-    ) -> Result<Vec<ListPosition>, RequestError> {
-        // Without an index all count as absent, which costs only a duplicate.
-        if positions.is_empty() || !self.custody.catalog.is_indexed() {
-            return Ok(positions);
-        }
-        let catalog = self.custody.catalog.clone();
-        run_blocking(Pool::Short, move || {
-            let mut summaries = catalog.summarize_all(&positions)?.into_iter();
-            positions.retain(|_| summaries.next().flatten().is_none());
-            Ok(positions)
-        })
-        .await
+        (listing.entries.is_sorted() && listing.entries.iter().all(is_requested))
+            .then_some((listing, end))
     }
 }

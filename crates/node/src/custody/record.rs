@@ -6,6 +6,7 @@ use coreguard_protocol::{
     Parameters, VerifiedGuarantee,
     codec::{self, Encode},
 };
+use coreguard_refine::Program;
 use coreguard_store::{Entry, Record, ShardData, StoredRecord};
 
 use crate::request::RequestError;
@@ -53,6 +54,7 @@ pub fn build_record(
         proof.extend_from_slice(&shard.justification);
         ShardData {
             index,
+            overlap_len: measure_stored_overlap(parameters, guarantee, &shard),
             bundle_shard: shard.bundle_shard,
             segment_shards: shard.segment_shards,
             segment_shard_len: parameters.code().segment_shard_len(),
@@ -60,6 +62,20 @@ pub fn build_record(
         }
     });
     Record { entry, shard }
+}
+
+/// An overlap ends rollbacks to 0.3.0, so one that arises by chance, as in a file of zeros, is not used.
+fn measure_stored_overlap(
+    parameters: &Parameters,
+    guarantee: &VerifiedGuarantee,
+    shard: &Shard,
+) -> usize {
+    let len = parameters.code().measure_overlap(&shard.bundle_shard, &shard.segment_shards);
+    let is_transposed = || {
+        let code_hash = Program::PublishTransposed.code_hash();
+        guarantee.report().results.iter().any(|digest| digest.code_hash == code_hash)
+    };
+    if len > 0 && is_transposed() { len } else { 0 }
 }
 
 pub fn decode_guarantee(record: &StoredRecord) -> Result<VerifiedGuarantee, RequestError> {

@@ -2,8 +2,8 @@
 //!
 //! A guarantee that was never certified may have fewer than R shards in the whole network. Repair
 //! must not download those again and again, and they must not keep this validator incomplete. So
-//! after a failure it backs off, and a poll asks every holder, for many shards at once, only whether
-//! it has its own.
+//! after a failure it backs off, and asks the ledger. If the report is certified or its slot is open, a
+//! poll asks every holder, for many shards at once, only whether it has its own.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -12,20 +12,21 @@ use std::{
     time::Duration,
 };
 
+use coreguard_ledger::{CoreHistory, Entry, EventKind};
 use coreguard_protocol::{
-    PeerDetails, Slot, ValIndex, VerifiedGuarantee, list_tenures_since,
+    PeerDetails, Slot, ValIndex, list_tenures_since,
     messages::{ListPosition, MAX_REQUESTED_POSITIONS},
 };
 use coreguard_request::methods::CheckShards;
+use coreguard_runtime::{Pool, run_blocking};
 use futures::{StreamExt, stream};
 use tokio::time::{Instant, sleep};
 
-use super::{Synchronizer, seals::Closure};
-use crate::request::RequestError;
+use super::{Catalog, Synchronizer, synchronizer::CONCURRENT_QUERY_COUNT};
+use crate::{ledger::Ledger, request::RequestError};
 
 /// Further shards stay missing, and repair tries them again.
 const MAX_VERDICT_COUNT: usize = 65_536;
-const CONCURRENT_QUERY_COUNT: usize = 32;
 /// Polls cover few shards, so repair also tries an undecided one again. The delay doubles up to
 /// `MAX_RETRY_SLOTS`.
 const FIRST_RETRY_SLOTS: Slot = 4;
@@ -46,17 +47,20 @@ pub enum Verdict {
     HandoverOnly,
     /// The shards are not one encoding, so the others do not determine this one.
     InvalidEncoding,
-    /// This validator has withdrawn the report, and takes no shard of it.
-    Withdrawn,
+    /// The slot is closed, and the ledger has not decided the report. Liars may claim its shards, so it
+    /// does not count as missing, but repair continues.
+    Pending,
+    /// The report never gets a receipt, so nobody needs the shard.
+    Uncertified,
 }
 
 impl Verdict {
     /// Returns the slots after which the poll is repeated. An old disk may have come back.
     fn get_validity_slots(self) -> Option<Slot> {
         match self {
-            Self::Undecided => Some(4),
+            Self::Undecided | Self::Pending => Some(4),
             Self::NeedsFormerHolders | Self::TooFewHolders | Self::HandoverOnly => Some(32),
-            Self::Recoverable | Self::InvalidEncoding | Self::Withdrawn => None,
+            Self::Recoverable | Self::InvalidEncoding | Self::Uncertified => None,
         }
     }
 
@@ -64,15 +68,21 @@ impl Verdict {
         self == Self::NeedsFormerHolders || self.is_proven_unrecoverable()
     }
 
-    /// Returns whether the shard stays unrecoverable even if every former holder returns.
+    /// Returns whether the shard's slot is complete without it. A pending report may have a receipt.
+    pub fn allows_completeness(self) -> bool {
+        self != Self::Pending && self.is_proven_unrecoverable()
+    }
+
+    /// Returns whether the shard is no backlog, even if every former holder returns.
     pub fn is_proven_unrecoverable(self) -> bool {
-        matches!(self, Self::InvalidEncoding | Self::HandoverOnly) || self.rules_out_handover()
+        matches!(self, Self::InvalidEncoding | Self::HandoverOnly | Self::Pending)
+            || self.rules_out_handover()
     }
 
     /// Returns whether no predecessor is asked for the shard. One that cannot be reconstructed can
     /// still be copied, and its holder may not stop until it is.
     pub fn rules_out_handover(self) -> bool {
-        matches!(self, Self::TooFewHolders | Self::Withdrawn)
+        matches!(self, Self::TooFewHolders | Self::Uncertified)
     }
 }
 
@@ -95,10 +105,13 @@ impl Verdicts {
     /// Records the `verdict` of a failed repair. An undecided shard is polled at once.
     pub fn insert(&mut self, position: ListPosition, verdict: Verdict, slot_duration: Duration) {
         let has_room = self.entries.len() < MAX_VERDICT_COUNT;
-        // A poll or a withdrawal during the attempt knows more than its failure.
-        if self.get(position).map_or(has_room, |old_verdict| !old_verdict.is_unrecoverable()) {
-            let due_time = (verdict == Verdict::Undecided).then(Instant::now);
-            self.entries.insert(position, (verdict, due_time));
+        let old_verdict = self.get(position);
+        if old_verdict.is_some() || has_room {
+            // A poll or the ledger knows more than the failure of an attempt.
+            if !old_verdict.is_some_and(Verdict::is_unrecoverable) {
+                let due_time = (verdict == Verdict::Undecided).then(Instant::now);
+                self.entries.insert(position, (verdict, due_time));
+            }
             self.new_slots.insert(position.anchor_slot);
             let delay_slots = (self.retries.get(&position))
                 .map_or(FIRST_RETRY_SLOTS, |&(_, slots)| MAX_RETRY_SLOTS.min(2 * slots));
@@ -111,7 +124,7 @@ impl Verdicts {
     pub fn may_rebuild(&self, position: ListPosition) -> bool {
         match self.get(position) {
             None | Some(Verdict::Recoverable) => true,
-            Some(Verdict::Undecided) => {
+            Some(Verdict::Undecided | Verdict::Pending) => {
                 self.retries.get(&position).is_none_or(|&(time, _)| time <= Instant::now())
             }
             Some(_) => false,
@@ -128,28 +141,17 @@ impl Verdicts {
         }
     }
 
-    /// Makes the verdicts of `missing` agree with the withdrawn reports of `closure`.
-    pub fn update_withdrawn(&mut self, missing: &[ListPosition], closure: &Closure) {
-        for position in missing {
-            if closure.withdrawn.contains(position) {
-                self.entries.insert(*position, (Verdict::Withdrawn, None));
-            } else if self.get(*position) == Some(Verdict::Withdrawn) {
-                self.entries.remove(position);
-                self.retries.remove(position);
-            }
+    /// Forgets the verdicts that were reached before a quorum held the `certified` reports.
+    pub fn remove_certified(&mut self, certified: &[ListPosition]) {
+        for position in certified {
+            self.entries.remove(position);
+            self.retries.remove(position);
         }
     }
 
     pub fn count_matching(&self, anchors: Range<Slot>, predicate: fn(Verdict) -> bool) -> usize {
         let verdicts = self.entries.range(to_positions(anchors));
         verdicts.filter(|(_, (verdict, _))| predicate(*verdict)).count()
-    }
-
-    /// Returns as many positions with `verdict` as one poll covers.
-    pub fn list_matching(&self, anchors: Range<Slot>, verdict: Verdict) -> Vec<ListPosition> {
-        let entries = self.entries.range(to_positions(anchors));
-        let matching = entries.filter(|(_, (actual, _))| *actual == verdict);
-        matching.map(|(&position, _)| position).take(MAX_REQUESTED_POSITIONS).collect()
     }
 
     /// Returns the most overdue positions, in ascending order.
@@ -166,7 +168,7 @@ impl Verdicts {
     fn update(&mut self, position: ListPosition, verdict: Verdict, slot_duration: Duration) {
         let due_time =
             verdict.get_validity_slots().map(|count| Instant::now() + slot_duration * count);
-        if self.get(position).is_some_and(|old_verdict| old_verdict != Verdict::Withdrawn) {
+        if self.get(position).is_some() {
             self.entries.insert(position, (verdict, due_time));
         }
     }
@@ -182,6 +184,23 @@ enum Presence {
     Yes,
 }
 
+impl Catalog {
+    /// Returns [`Verdict::Pending`] or [`Verdict::Uncertified`] if the events show that the slot of the
+    /// stored report at `position` has closed without its certification. It blocks on the disk.
+    pub(super) fn find_outcome(&self, ledger: &Ledger, position: ListPosition) -> Option<Verdict> {
+        let core = self.find_at(position).ok()??.entry.core;
+        let is_selected = |entry: &Entry| entry.report_hash == position.report_hash.0;
+        let find =
+            |history: &CoreHistory| history.find_slot_events(position.anchor_slot, is_selected);
+        let found = ledger.query_events(core, find).filter(|found| found.is_complete)?;
+        // A faulty leader can list a report hash with other fields too.
+        let has_kind = |kind| found.events.values().any(|(_, event)| event.kind == kind);
+        let verdict =
+            if has_kind(EventKind::Undecided) { Verdict::Pending } else { Verdict::Uncertified };
+        (!has_kind(EventKind::Certified)).then_some(verdict)
+    }
+}
+
 impl Synchronizer {
     pub(super) async fn poll_holders(self: Arc<Self>) {
         let parameters = self.chain.parameters();
@@ -189,7 +208,11 @@ impl Synchronizer {
         loop {
             sleep(parameters.slot_duration()).await;
             let slot = self.chain.get_current_slot();
-            let positions = self.inventory.verdicts.lock().select_due();
+            let (this, due) = (self.clone(), self.inventory.verdicts.lock().select_due());
+            if due.is_empty() {
+                continue;
+            }
+            let positions = run_blocking(Pool::Background, move || this.apply_outcomes(due)).await;
             if let Some(own_index) = self.chain.get_own_index().filter(|_| !positions.is_empty()) {
                 self.update_verdicts(&positions, own_index, slot).await;
                 sleep(pause).await;
@@ -197,33 +220,24 @@ impl Synchronizer {
         }
     }
 
-    /// Polls again, and keeps the guarantees that have too few holders and whose signers answered.
-    pub(super) async fn select_unrecoverable(
-        &self,
-        mut guarantees: Vec<VerifiedGuarantee>,
-    ) -> Vec<VerifiedGuarantee> {
-        let Some(own_index) = self.chain.get_own_index().filter(|_| !guarantees.is_empty()) else {
-            return Vec::new();
-        };
-        let positions = Vec::from_iter(guarantees.iter().map(ListPosition::from));
-        let presences =
-            self.update_verdicts(&positions, own_index, self.chain.get_current_slot()).await;
-        let (verdicts, mut columns) = (self.inventory.verdicts.lock(), 0..);
-        guarantees.retain(|guarantee| {
-            let column = columns.next().unwrap_or_default();
-            verdicts.get(guarantee.into()) == Some(Verdict::TooFewHolders)
-                && guarantee.signers().all(|signer| presences[&signer][column] != Presence::Unknown)
+    /// Gives the uncertified reports of closed slots their verdicts, and returns the other `positions`.
+    /// It blocks on the disk.
+    fn apply_outcomes(&self, mut positions: Vec<ListPosition>) -> Vec<ListPosition> {
+        positions.retain(|&position| {
+            let Some(verdict) = self.custody.catalog.find_outcome(&self.ledger, position) else {
+                return true;
+            };
+            self.inventory.verdicts.lock().update(position, verdict, self.chain.timing.slot);
+            // `certified` may have passed the certification of a pending report since the lookup.
+            if self.custody.catalog.find_outcome(&self.ledger, position).is_none() {
+                self.inventory.verdicts.lock().remove_certified(&[position]);
+            }
+            false
         });
-        guarantees
+        positions
     }
 
-    /// Returns each index's answer for each of `positions`.
-    async fn update_verdicts(
-        &self,
-        positions: &[ListPosition],
-        own_index: ValIndex,
-        slot: Slot,
-    ) -> BTreeMap<ValIndex, Vec<Presence>> {
+    async fn update_verdicts(&self, positions: &[ListPosition], own_index: ValIndex, slot: Slot) {
         let parameters = self.chain.parameters();
         let presences = self.poll_indices(positions, slot).await;
         let mut verdicts = self.inventory.verdicts.lock();
@@ -248,24 +262,6 @@ impl Synchronizer {
                 };
             verdicts.update(position, verdict, parameters.slot_duration());
         }
-        presences
-    }
-
-    /// Keeps the `positions` of which fewer than R indices can hold a shard. Those have no certificate,
-    /// since at least R of its assurers are honest.
-    pub(super) async fn select_with_too_few_holders(
-        &self,
-        positions: &[ListPosition],
-    ) -> Vec<ListPosition> {
-        let (threshold, mut selected) = (self.chain.parameters().recovery_threshold(), Vec::new());
-        for page in positions.chunks(MAX_REQUESTED_POSITIONS) {
-            let presences = self.poll_indices(page, self.chain.get_current_slot()).await;
-            for (column, &position) in page.iter().enumerate() {
-                let count = count_indices(&presences, column, Presence::FormerHolderUnreachable);
-                selected.extend((count < threshold).then_some(position));
-            }
-        }
-        selected
     }
 
     async fn poll_indices(

@@ -16,7 +16,7 @@ use coreguard_runtime::{Pool, run_blocking};
 use coreguard_store::StateFiles;
 use parking_lot::Mutex;
 
-use super::{Synchronizer, inheritance::find_predecessor, progress::load_state};
+use super::{Synchronizer, progress::load_state};
 use crate::request::{Call, RequestError};
 
 const RELEASE_STATE: &str = "released-predecessors";
@@ -65,8 +65,7 @@ impl Synchronizer {
         let retained = Vec::from_iter(self.list_storing_predecessors().iter().map(Tenure::get_id));
         let is_caller = |tenure: &TenureId| tenure.key == call.request.peer.0;
         let index = retained.iter().position(is_caller).ok_or(Reason::Forbidden)?;
-        // A restart would need the caller's seal again.
-        if self.custody.seals.inheritance.lock().unsaved_term_start.is_some() {
+        if !self.has_left_ledger(&retained[index]) {
             return Err(Reason::NotSynced.into());
         }
         let mut added = retained[index..].to_vec();
@@ -74,6 +73,20 @@ impl Synchronizer {
         let custody = self.custody.clone();
         run_blocking(Pool::Short, move || custody.releases.add_tenures(&added, retained)).await?;
         call.reply(&true).await
+    }
+
+    /// Returns whether the ledger needs neither the vote of `tenure`, which in a halt outlasts it, nor
+    /// the undecided entries that this validator inherits.
+    fn has_left_ledger(&self, tenure: &TenureId) -> bool {
+        let (ledger, parameters) = (&self.chain.ledger, self.chain.parameters());
+        let has_inherited = {
+            let holdings = ledger.holdings.lock();
+            self.read_ledger(|state| {
+                state.get_settled_end() >= tenure.end_slot && !holdings.needs_inherited(state)
+            })
+        };
+        has_inherited == Some(true)
+            && ledger.has_reached_voter_epoch(parameters.get_epoch_index(tenure.end_slot))
     }
 
     /// Serves CE 238.
@@ -87,14 +100,7 @@ impl Synchronizer {
 
     fn get_former_holders(&self) -> FormerHolders {
         let released = self.custody.releases.list_tenures();
-        let (lost_end, seals) = (self.get_lost_end(), &self.custody.seals);
-        // Peers gain nothing by waiting for exclusions that are lost, or that an earlier release has
-        // already ignored.
-        let waived_end = lost_end.max(seals.inheritance.lock().unchecked_closed_end);
-        let is_waived = find_predecessor(&self.chain, self.chain.get_current_slot())
-            .is_some_and(|predecessor| predecessor.end_slot <= waived_end);
-        let unverified_slots = if is_waived { 0..0 } else { seals.get_unverified_slots() };
-        FormerHolders { lost_end, unverified_slots, released }
+        FormerHolders { lost_end: self.get_lost_end(), unverified_slots: 0..0, released }
     }
 
     /// Returns the end of the tenure of `lost_predecessor`, or 0 if that is no predecessor.

@@ -1,26 +1,18 @@
 //! Decides whether this validator, once it is replaced, may stop. See `journal/may-stop.md`.
 //!
 //! Only it knows which shards it holds, so it names each of them to the current holder of its index,
-//! and needs that validator's signature that it stores them too (CE 235). The exceptions are a
-//! report that a quorum has excluded, which never gets a certificate, and an expired one that at most a
-//! third hold. If its disk is empty or old, that validator must also have caught up with its peers.
+//! and needs that validator's signature that it stores those that the ledger needs (CE 235). This
+//! disk may be empty or old, so that validator must also have caught up with the ledger's events.
+//! It also decides when the ledger can do without this key (CE 237), since no leader sends blocks here.
 
-use std::{collections::BTreeSet, ops::Range, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use coreguard_network::TrafficClass;
 use coreguard_protocol::{
-    ChainView, Parameters, Reason, Slot, ValIndex, Validator, list_tenures_since,
-    messages::{
-        HandoverReply, HandoverStatement, ListPosition, MAX_REQUESTED_POSITIONS, SealScope,
-    },
+    ChainView, Reason, Slot, ValIndex, Validator, list_tenures_since,
+    messages::{HandoverReply, HandoverStatement, ListPosition, MAX_REQUESTED_POSITIONS},
 };
-use coreguard_request::{
-    Fanout,
-    methods::{
-        CheckMayStop, CheckShards, ConfirmHandover, FinishHandover, GetCustodyStatus,
-        GetProcessInfo,
-    },
-    seals::{SealReader, SealTally, SlotVotes},
+use coreguard_request::methods::{
+    CheckMayStop, ConfirmHandover, FinishHandover, GetCustodyStatus, GetProcessInfo,
 };
 use coreguard_runtime::{Backoff, Pool, run_blocking};
 use parking_lot::Mutex;
@@ -29,13 +21,7 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-use super::{
-    Catalog,
-    catalog::to_list_position,
-    release::Releases,
-    revision::CONCURRENT_QUERY_COUNT,
-    seals::{Closure, Seals},
-};
+use super::{Catalog, Custody, release::Releases};
 use crate::{
     chain::{Chain, Peers},
     request::{Call, RequestError},
@@ -49,58 +35,6 @@ const PASS_TIMEOUT: Duration = Duration::from_secs(1);
 /// A pass fails after this many unanswered requests in a row.
 const MAX_ATTEMPT_COUNT: u32 = 5;
 const BACKOFF: Backoff = Backoff::new(Duration::from_millis(250), Duration::from_secs(4));
-
-/// A [`HandoverStatement`] that the store's index has shown to be true.
-pub struct VerifiedHandover(HandoverStatement);
-
-impl VerifiedHandover {
-    pub fn statement(&self) -> &HandoverStatement {
-        &self.0
-    }
-}
-
-impl Catalog {
-    /// Returns the reply to send instead if a shard of `statement` that is anchored from `first_anchor` on is missing.
-    pub fn verify_handover(
-        &self,
-        parameters: &Parameters,
-        seals: &Seals,
-        statement: HandoverStatement,
-        first_anchor: Slot,
-    ) -> Result<Result<VerifiedHandover, HandoverReply>, RequestError> {
-        for group in
-            statement.positions.chunk_by(|left, right| left.anchor_slot == right.anchor_slot)
-        {
-            let slot = group[0].anchor_slot;
-            let anchors = slot..slot.saturating_add(1);
-            let held =
-                self.list_held(parameters, statement.validator, anchors, None, usize::MAX)?;
-            let missing = group.iter().find(|position| held.binary_search(position).is_err());
-            if let Some(&position) = missing.filter(|_| slot >= first_anchor) {
-                return Ok(Err(match self.find_at(position)? {
-                    Some(_) if !seals.is_withdrawn(position) => HandoverReply::ShardMissing,
-                    _ => HandoverReply::GuaranteeMissing(position),
-                }));
-            }
-        }
-        Ok(Ok(VerifiedHandover(statement)))
-    }
-
-    /// Returns the first `limit` reports after `after` whose shard of index `validator` is stored.
-    fn list_held(
-        &self,
-        parameters: &Parameters,
-        validator: ValIndex,
-        anchors: Range<Slot>,
-        after: Option<ListPosition>,
-        limit: usize,
-    ) -> Result<Vec<ListPosition>, RequestError> {
-        let after = after.map(|position| (position.anchor_slot, position.report_hash.0));
-        let is_expected = |core, index| index == parameters.get_shard_index(core, validator);
-        let held = self.store.list_held(anchors, after, limit, is_expected)?;
-        Ok(held.into_iter().map(to_list_position).collect())
-    }
-}
 
 /// The current holder of an index that this validator has held.
 #[derive(Clone, PartialEq)]
@@ -117,8 +51,6 @@ pub struct Retirement {
     chain: Arc<Chain>,
     peers: Peers,
     catalog: Catalog,
-    /// The stored reports that a quorum is known to have excluded.
-    excluded: Mutex<BTreeSet<ListPosition>>,
     pass_requested: Notify,
     /// When the last finished pass started, and its successors if they confirmed every shard.
     last_pass: watch::Sender<(Instant, Option<Vec<Successor>>)>,
@@ -127,12 +59,11 @@ pub struct Retirement {
 }
 
 impl Retirement {
-    pub fn start(peers: Peers, catalog: Catalog, supervisor: &Supervisor) -> Arc<Self> {
+    pub fn start(peers: Peers, custody: &Custody, supervisor: &Supervisor) -> Arc<Self> {
         let this = Arc::new(Self {
             chain: peers.chain.clone(),
             peers,
-            catalog,
-            excluded: Mutex::default(),
+            catalog: custody.catalog.clone(),
             pass_requested: Notify::new(),
             last_pass: watch::Sender::new((Instant::now(), None)),
             last_round_time: Mutex::default(),
@@ -176,55 +107,6 @@ impl Retirement {
             })
     }
 
-    /// Returns whether the disk has closed the slots of this validator's tenure, and holds a shard that
-    /// is anchored in it. An empty disk or an old backup does not.
-    async fn has_tenure_data(&self, successor: &Successor) -> Result<bool, RequestError> {
-        let (catalog, chain) = (self.catalog.clone(), self.chain.clone());
-        let Successor { index, tenure_end, .. } = *successor;
-        run_blocking(Pool::Background, move || {
-            let (parameters, closure) = (chain.parameters(), Closure::load(catalog.store.files()));
-            Ok(closure.closed_end >= parameters.get_settled_anchor_end(tenure_end)
-                && !catalog.list_held(parameters, index, 0..tenure_end, None, 1)?.is_empty())
-        })
-        .await
-    }
-
-    /// Returns whether the disk lacks a shard of this validator's tenure that it may have assured on
-    /// another volume. An intact disk lacks those of uncertified reports too, so a report does not count
-    /// if more than a third deny holding their shards, and too few hold one to rebuild it. Denials alone
-    /// may come from disks that are refilling.
-    async fn may_lack_assured_shard(&self, successor: &Successor) -> Result<bool, RequestError> {
-        let (store, chain) = (self.catalog.store.clone(), self.chain.clone());
-        let Successor { index, tenure_end, .. } = *successor;
-        let list_missing = move || {
-            let anchors = chain.get_deletable_anchor_end().min(tenure_end)..tenure_end;
-            store.list_missing(anchors, |core, shard_index| {
-                shard_index == chain.parameters().get_shard_index(core, index)
-            })
-        };
-        let missing = run_blocking(Pool::Background, list_missing).await?;
-        if missing.is_empty() || missing.len() > MAX_REQUESTED_POSITIONS {
-            return Ok(!missing.is_empty());
-        }
-        let positions = &Vec::from_iter(missing.into_iter().rev().map(to_list_position));
-        let epoch = self.chain.get_latest_epoch(
-            self.chain.parameters().get_epoch_index(self.chain.get_current_slot()),
-        );
-        let peers = Vec::from_iter(epoch.roster().validators.iter().map(Validator::to_peer));
-        let requests = peers
-            .into_iter()
-            .map(|peer| async move { self.peers.call::<CheckShards>(&peer, positions).await.ok() });
-        let replies =
-            Fanout::new(requests, CONCURRENT_QUERY_COUNT).collect_answers(usize::MAX).await;
-        Ok((0..positions.len()).any(|column| {
-            let count_replies = |is_held| {
-                replies.iter().filter(|reply| reply.get(column) == Some(&is_held)).count()
-            };
-            count_replies(false) < self.chain.parameters().confirmation_threshold()
-                || count_replies(true) >= self.chain.parameters().recovery_threshold()
-        }))
-    }
-
     /// Fails while `successor` may still obtain a shard of this validator's tenure, which could be on a
     /// volume that is not mounted here.
     async fn check_caught_up(&self, successor: &Successor) -> Result<(), RequestError> {
@@ -266,22 +148,13 @@ impl Retirement {
             *self.last_round_time.lock() = first_signature_time;
         }
         for successor in &successors {
-            if let Err(error) = self.check_caught_up(successor).await
-                && (!self.has_tenure_data(successor).await?
-                    || self.may_lack_assured_shard(successor).await?)
-            {
-                return Err(error);
-            }
+            self.check_caught_up(successor).await?;
         }
         let files = self.catalog.store.files().clone();
         let released =
             run_blocking(Pool::Short, move || Releases::load(files).list_tenures()).await;
         for successor in &successors {
-            match self.peers.call::<FinishHandover>(&successor.holder.to_peer(), &released).await {
-                // An earlier release has no such record, and its peers keep waiting for this key.
-                Err(error) if error.0.reason != Reason::Unsupported => return Err(error),
-                _ => {}
-            }
+            self.peers.call::<FinishHandover>(&successor.holder.to_peer(), &released).await?;
         }
         Ok(successors)
     }
@@ -309,7 +182,7 @@ impl Retirement {
         let chain = &*self.chain;
         // A clock that is ahead would end that epoch and the retention of a tenure early.
         let slot = chain.parameters().get_slot(chain.agreement.get_expiry_time()?);
-        let first_slot = chain.get_deletable_anchor_end();
+        let first_slot = chain.get_retained_start();
         let successors =
             Vec::from_iter((0..chain.parameters().validator_count).filter_map(|index| {
                 let tenures = list_tenures_since(chain, index, first_slot, slot);
@@ -334,29 +207,15 @@ impl Retirement {
     async fn confirm_page(
         &self,
         successor: &Validator,
-        mut statement: HandoverStatement,
+        statement: HandoverStatement,
     ) -> Result<(), RequestError> {
-        loop {
-            statement.positions.retain(|position| !self.excluded.lock().contains(position));
-            match self.request_signature(successor, &statement).await? {
-                HandoverReply::Signed(signature)
-                    if statement.is_signed_by(
-                        self.chain.network(),
-                        successor.ed25519,
-                        signature,
-                    ) =>
-                {
-                    return Ok(());
-                }
-                HandoverReply::GuaranteeMissing(position)
-                    if statement.positions.contains(&position)
-                        && (self.is_excluded(position).await
-                            || self.peers.has_expired_without_holders(position).await) =>
-                {
-                    self.excluded.lock().insert(position);
-                }
-                _ => return Err(Reason::NotFound.into()),
+        match self.request_signature(successor, &statement).await? {
+            HandoverReply::Signed(signature)
+                if statement.is_signed_by(self.chain.network(), successor.ed25519, signature) =>
+            {
+                Ok(())
             }
+            _ => Err(Reason::NotFound.into()),
         }
     }
 
@@ -372,27 +231,5 @@ impl Retirement {
             }
         }
         Err(Reason::Timeout.into())
-    }
-
-    /// Returns whether the seals of a quorum of the current validators exclude `position`.
-    async fn is_excluded(&self, ListPosition { anchor_slot, report_hash }: ListPosition) -> bool {
-        let parameters = self.chain.parameters();
-        let scope =
-            SealScope::new(parameters, anchor_slot..anchor_slot.saturating_add(1), BTreeSet::new());
-        let reader =
-            SealReader::new(&self.peers.endpoint, TrafficClass::Background, parameters, scope);
-        let count_votes = |tally: &SealTally| {
-            let SlotVotes { unlisted, listed, .. } = tally.count_votes(anchor_slot);
-            listed.get(&report_hash).copied().unwrap_or(unlisted)
-        };
-        let epoch =
-            self.chain.get_latest_epoch(parameters.get_epoch_index(self.chain.get_current_slot()));
-        let queries = Vec::from_iter(
-            (epoch.roster().validators.iter())
-                .map(|validator| reader.query_index(validator.to_peer(), &[])),
-        );
-        let is_known = |tally: &SealTally| count_votes(tally).is_exclusion_known(parameters);
-        reader.run(queries, parameters.confirmation_threshold(), is_known).await;
-        count_votes(&reader.into_tally()).is_excluded_by_quorum(parameters)
     }
 }

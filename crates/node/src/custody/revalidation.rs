@@ -1,29 +1,27 @@
-//! Finds the guarantees that were stored under a replaced schedule record, and replaces each by a
-//! peer's valid guarantee of the same report. Lookups omit the invalid ones of withdrawn reports.
-//! Records change only between processes, so a valid guarantee is verified again only by a
-//! process with other records.
+//! Finds the guarantees that were stored under a dropped schedule record, and replaces each by a
+//! peer's valid guarantee of the same report. A reader counts an invalid guarantee as no answer, so
+//! lookups omit those of expired reports. Records are dropped only between processes.
 //!
-//! A failed verification must withdraw nothing: the local record may be the false one, and the report
-//! may have a certificate. See `journal/bugs/repaired-split-stops-listing.md`.
+//! A failed verification must deny nothing, because the report may have a receipt. See
+//! `journal/bugs/package-of-both-sides-is-unreadable.md`.
 
-use std::{collections::BTreeSet, ops::Range, sync::Arc};
+use std::{ops::Range, sync::Arc};
 
-use coreguard_network::TrafficClass;
+use coreguard_ledger::Status;
 use coreguard_protocol::{
-    EpochIndex, GuaranteeError, Reason, Schedule, Slot, VerifiedGuarantee, codec,
-    messages::ListPosition,
+    EpochIndex, GuaranteeError, Hash, Reason, Slot, VerifiedGuarantee, messages::ListPosition,
 };
 use coreguard_runtime::{Backoff, Pool, run_blocking};
-use futures::future::join3;
-use rand_chacha::ChaCha8Rng;
+use coreguard_store::Store;
 use rangemap::RangeSet;
 use tokio::time::{Instant, sleep};
 
 use super::{
-    Catalog, Custody, Synchronizer,
-    admission::{COPY_BATCH_SIZE, GUARANTEES_PER_REQUEST},
+    Custody, Synchronizer,
+    adoption::{COPY_BATCH_SIZE, GUARANTEES_PER_REQUEST},
     catalog::to_list_position,
     decode_guarantee,
+    entries::to_entry,
     record::build_record,
     saved_scan::{SAVE_INTERVAL_SLOTS, SavedScan},
 };
@@ -31,89 +29,49 @@ use crate::request::RequestError;
 
 /// The random peers that one attempt asks for a batch of guarantees.
 const PEER_SAMPLE_SIZE: usize = 8;
-/// Many reports have no valid guarantee, so the delay between attempts doubles up to this many round
+/// Many reports have no valid guarantee, so the delay between attempts doubles up to this many sweep
 /// intervals.
 const MAX_RETRY_INTERVAL_COUNT: u32 = 8;
-/// Its basis is the end of the schedule, and [`hash_records`] up to there.
-const SAVED_SCAN: SavedScan<(EpochIndex, [u8; 32])> = SavedScan::new("revalidation");
-
-fn hash_records(schedule: &Schedule, end_epoch: EpochIndex) -> [u8; 32] {
-    let mut deltas = schedule.get_deltas(0);
-    deltas.retain(|delta| delta.end_epoch() <= end_epoch);
-    blake3::hash(&codec::encode(&deltas)).into()
-}
+/// Its basis is the end of the schedule, and the hash chain of the records up to there.
+const SAVED_SCAN: SavedScan<(EpochIndex, Option<Hash>)> = SavedScan::new("revalidation");
 
 impl Custody {
-    /// Returns whether the report at `position` is withdrawn, and its stored guarantee is invalid.
-    /// A reader would count a reply with that guarantee as no answer.
+    /// Returns whether the report at `position` has expired, and its stored guarantee is invalid.
     pub fn is_invalidated(&self, position: ListPosition) -> bool {
-        self.invalid_guarantees.lock().contains(&position) && self.seals.is_withdrawn(position)
+        self.invalid_guarantees.lock().get(&position) == Some(&true)
     }
 }
 
-impl Catalog {
-    /// Returns the start and the reports of the last slots of `anchors`. Only a single slot exceeds
-    /// `COPY_BATCH_SIZE` reports.
-    fn list_last_page(
-        &self,
-        Range { mut start, end }: Range<Slot>,
-    ) -> Result<(Slot, Vec<ListPosition>), RequestError> {
-        loop {
-            let limit = if end - start > 1 { COPY_BATCH_SIZE + 1 } else { usize::MAX };
-            let page = self.store.list_indexed(start..end, None, None, limit)?;
-            if page.len() < limit {
-                let positions = page.iter().map(|each| (each.anchor_slot, each.report_hash));
-                return Ok((start, positions.map(to_list_position).collect()));
-            }
-            start = start.midpoint(end);
+/// Returns the start and the reports of the last slots of a range. Only a single slot exceeds
+/// `COPY_BATCH_SIZE` reports.
+fn list_last_page(
+    store: &Store,
+    Range { mut start, end }: Range<Slot>,
+) -> Result<(Slot, Vec<ListPosition>), RequestError> {
+    loop {
+        let limit = if end - start > 1 { COPY_BATCH_SIZE + 1 } else { usize::MAX };
+        let page = store.list_indexed(start..end, None, None, limit)?;
+        if page.len() < limit {
+            let positions = page.iter().map(|each| (each.anchor_slot, each.report_hash));
+            return Ok((start, positions.map(to_list_position).collect()));
         }
+        start = start.midpoint(end);
     }
 }
 
 impl Synchronizer {
     pub(super) async fn revalidate_guarantees(self: Arc<Self>) {
-        while self.custody.catalog.check_index().is_err() {
-            sleep(self.chain.parameters().slot_duration()).await;
-        }
-        // Earlier processes stored no report outside these anchor slots.
-        let anchors = self.custody.catalog.store.get_anchor_slots();
-        let check_withdrawn = self.check_withdrawn(anchors.end);
-        join3(check_withdrawn, self.scan_guarantees(), self.replace_invalid()).await;
-    }
-
-    /// Verifies each withdrawn report before `anchor_end`, without waiting for the scan to reach it.
-    async fn check_withdrawn(&self, anchor_end: Slot) {
-        let mut checked = BTreeSet::new();
-        loop {
-            // After an error, the next interval repeats the step.
-            if let Err(error) = self.find_invalid(anchor_end, &mut checked).await {
-                tracing::debug!(%error, "cannot verify the stored guarantees");
-            }
-            sleep(self.get_round_interval()).await;
-        }
-    }
-
-    /// Verifies the withdrawn reports before `anchor_end` that `checked` lacks, and adds them to it.
-    async fn find_invalid(
-        &self,
-        anchor_end: Slot,
-        checked: &mut BTreeSet<ListPosition>,
-    ) -> Result<(), RequestError> {
-        let anchors = self.get_oldest_anchor()..anchor_end;
-        let mut positions = &self.custody.seals.get_closure().withdrawn - checked;
-        positions.retain(|each| anchors.contains(&each.anchor_slot));
-        for batch in Vec::from_iter(positions).chunks(COPY_BATCH_SIZE) {
-            self.verify_stored(batch.to_vec()).await?;
-            checked.extend(batch);
-        }
-        Ok(())
+        self.wait_for_index().await;
+        tokio::join!(biased; self.scan_guarantees(), self.replace_invalid());
     }
 
     /// Verifies the reports that no process with these records has found valid. The newest go first,
-    /// because a validator uses a record until the restart that replaces it.
-    async fn scan_guarantees(&self) {
-        let (store, chain) = (&self.custody.catalog.store, self.chain.clone());
-        let is_valid = move |(end_epoch, hash)| hash == hash_records(&chain.schedule, end_epoch);
+    /// because a validator uses a record until the restart that drops it.
+    async fn scan_guarantees(self: &Arc<Self>) {
+        let (store, schedule) = (&self.custody.catalog.store, self.chain.schedule.clone());
+        let is_valid = move |(end_epoch, hash): (_, Option<_>)| {
+            hash.is_some() && hash == schedule.compute_chain_hash(end_epoch)
+        };
         let mut unscanned = SAVED_SCAN.load_slots(store, is_valid).await;
         // A page with an invalid guarantee stays among the saved slots.
         let mut unverified = unscanned.clone();
@@ -123,20 +81,19 @@ impl Synchronizer {
                 self.save_unverified_slots(unverified.clone()).await;
             }
             // Only an invalid page is followed by another at once.
-            while let Some(mut anchors) = unscanned.last().cloned() {
-                anchors.start = anchors.start.max(self.chain.get_deletable_anchor_end());
-                let end = anchors.end;
+            while let Some(Range { start, end }) = unscanned.last().cloned() {
+                let anchors = start.max(self.chain.get_retained_start())..end;
                 if anchors.is_empty() {
                     unscanned.clear();
                     break;
                 }
-                match self.scan_last_page(&mut anchors).await {
-                    Ok(has_invalid) => {
-                        unscanned.remove(anchors.end..end);
+                match self.scan_last_page(anchors).await {
+                    Ok((page_start, has_invalid)) => {
+                        unscanned.remove(page_start..end);
                         if has_invalid {
                             continue;
                         }
-                        unverified.remove(anchors.end..end);
+                        unverified.remove(page_start..end);
                     }
                     Err(error) => tracing::debug!(%error, "cannot verify the stored guarantees"),
                 }
@@ -151,47 +108,50 @@ impl Synchronizer {
         let (store, schedule) = (self.custody.catalog.store.clone(), self.chain.schedule.clone());
         let save = move || {
             let end_epoch = schedule.end_epoch();
-            SAVED_SCAN.save_slots(&store, (end_epoch, hash_records(&schedule, end_epoch)), &slots)
+            SAVED_SCAN.save_slots(
+                &store,
+                (end_epoch, schedule.compute_chain_hash(end_epoch)),
+                &slots,
+            )
         };
         // A failure only makes the next start repeat some slots.
         let _ = run_blocking(Pool::Background, save).await;
     }
 
-    /// Verifies the last slots of `anchors` and removes them. Returns whether any report was invalid.
-    async fn scan_last_page(&self, anchors: &mut Range<Slot>) -> Result<bool, RequestError> {
-        let (catalog, range) = (self.custody.catalog.clone(), anchors.clone());
+    /// Verifies the last slots of `anchors`. Returns their start, and whether any report was invalid.
+    async fn scan_last_page(
+        self: &Arc<Self>,
+        anchors: Range<Slot>,
+    ) -> Result<(Slot, bool), RequestError> {
+        let store = self.custody.catalog.store.clone();
         let (start, page) =
-            run_blocking(Pool::Background, move || catalog.list_last_page(range)).await?;
+            run_blocking(Pool::Background, move || list_last_page(&store, anchors)).await?;
         self.load.pace_background(page.len().div_ceil(GUARANTEES_PER_REQUEST)).await;
-        self.verify_stored(page.clone()).await?;
-        anchors.end = start;
-        Ok(!self.select_invalid(&page).is_empty())
+        Ok((start, !self.select_invalid(page).await?.is_empty()))
     }
 
-    /// Retries the reports of `invalid_guarantees` until each has a valid guarantee and a shard. A
-    /// repair in progress stores its shard with the guarantee that it has read, which may be the old one.
-    async fn replace_invalid(&self) {
+    /// Retries each report of `invalid_guarantees` that has not expired.
+    async fn replace_invalid(self: &Arc<Self>) {
         let slot_duration = self.chain.parameters().slot_duration();
         let backoff =
-            Backoff::new(slot_duration, self.get_round_interval() * MAX_RETRY_INTERVAL_COUNT);
-        let (mut pending, mut rng) = (BTreeSet::new(), self.chain.create_rng("revalidation"));
-        let (mut retry_index, mut due_time) = (0, Instant::now());
+            Backoff::new(slot_duration, self.get_sweep_interval() * MAX_RETRY_INTERVAL_COUNT);
+        let (mut retry_index, mut due_time, mut last_count) = (0, Instant::now(), 0);
         loop {
             sleep(slot_duration).await;
-            let first = ListPosition::from_slot(self.chain.get_deletable_anchor_end());
-            pending = pending.split_off(&first);
-            let old_count = pending.len();
-            pending.extend(self.custody.invalid_guarantees.lock().range(first..));
-            if pending.len() > old_count {
+            let first = ListPosition::from_slot(self.chain.get_retained_start());
+            let positions = {
+                let mut invalid = self.custody.invalid_guarantees.lock();
+                *invalid = invalid.split_off(&first);
+                Vec::from_iter(invalid.iter().filter(|each| !each.1).map(|each| *each.0))
+            };
+            if std::mem::replace(&mut last_count, positions.len()) < positions.len() {
                 retry_index = 0;
-            } else if pending.is_empty() || Instant::now() < due_time {
+            } else if positions.is_empty() || Instant::now() < due_time {
                 continue;
             }
-            let positions = pending.iter().filter(|&&each| !self.custody.seals.is_withdrawn(each));
-            for batch in Vec::from_iter(positions.copied()).chunks(COPY_BATCH_SIZE) {
-                match self.replace_batch(batch, &mut rng).await {
-                    Ok(complete) => complete.iter().for_each(|each| _ = pending.remove(each)),
-                    Err(error) => tracing::debug!(%error, "cannot replace the invalid guarantees"),
+            for batch in positions.chunks(COPY_BATCH_SIZE) {
+                if let Err(error) = self.replace_batch(batch.to_vec()).await {
+                    tracing::debug!(%error, "cannot replace the invalid guarantees");
                 }
             }
             due_time = Instant::now() + backoff.get_delay(retry_index, self.chain.own_key);
@@ -199,61 +159,54 @@ impl Synchronizer {
         }
     }
 
-    /// Stores the valid guarantees that a sample of peers has for the invalid ones of `positions`, and
-    /// returns the result of [`Self::verify_stored`].
+    /// Stores the valid guarantees that a sample of peers has for the invalid ones of `positions`.
     async fn replace_batch(
-        &self,
-        positions: &[ListPosition],
-        rng: &mut ChaCha8Rng,
-    ) -> Result<Vec<ListPosition>, RequestError> {
-        let mut hashes =
-            Vec::from_iter(self.select_invalid(positions).iter().map(|each| each.report_hash));
-        for peer in self.peers.sample(rng).take(PEER_SAMPLE_SIZE) {
-            if hashes.is_empty() {
-                break;
-            }
-            self.load.pace_background(hashes.len().div_ceil(GUARANTEES_PER_REQUEST)).await;
-            let reply = self.recovery.copy_guarantees(&peer, &hashes, TrafficClass::Background);
-            let mut entries = Vec::new();
-            for guarantee in reply.await.unwrap_or_default() {
-                hashes.retain(|&hash| hash != guarantee.report_hash());
-                entries.push(build_record(self.chain.parameters(), &guarantee, None).entry);
-            }
-            if !entries.is_empty() {
-                // The stored reports and shards stay the same, so no rule of ingest applies.
-                let store = self.custody.catalog.store.clone();
-                run_blocking(Pool::Background, move || store.replace_entries(&entries)).await?;
-            }
+        self: &Arc<Self>,
+        positions: Vec<ListPosition>,
+    ) -> Result<(), RequestError> {
+        let mut rng = self.chain.create_rng("revalidation");
+        let peers = self.peers.sample(&mut rng).take(PEER_SAMPLE_SIZE).collect();
+        let copies = self.copy_guarantees(peers, &self.select_invalid(positions).await?).await;
+        let build_entry = |guarantee| build_record(self.chain.parameters(), guarantee, None).entry;
+        let entries = Vec::from_iter(copies.iter().map(build_entry));
+        if !entries.is_empty() {
+            // The stored reports and shards stay the same, so no rule of ingest applies.
+            let store = self.custody.catalog.store.clone();
+            run_blocking(Pool::Background, move || store.replace_entries(&entries)).await?;
         }
-        self.verify_stored(positions.to_vec()).await
+        Ok(())
     }
 
-    fn select_invalid(&self, positions: &[ListPosition]) -> Vec<ListPosition> {
-        let invalid = self.custody.invalid_guarantees.lock();
-        positions.iter().copied().filter(|position| invalid.contains(position)).collect()
-    }
-
-    /// Updates `invalid_guarantees` for `positions`, and returns those with a valid guarantee and a shard.
-    async fn verify_stored(
-        &self,
+    /// Returns those of `positions` whose stored guarantees are invalid, and updates
+    /// `invalid_guarantees`. A report stays there until it has its shard too, because a repair in
+    /// progress stores the guarantee that it has read, which may be the old one.
+    async fn select_invalid(
+        self: &Arc<Self>,
         positions: Vec<ListPosition>,
     ) -> Result<Vec<ListPosition>, RequestError> {
-        let (custody, chain) = (self.custody.clone(), self.chain.clone());
+        let this = self.clone();
         run_blocking(Pool::Background, move || {
-            let mut complete = Vec::new();
+            let (custody, mut invalid) = (&this.custody, Vec::new());
             for position in positions {
                 let Some(record) = custody.catalog.find_at(position)? else { continue };
                 let guarantee = decode_guarantee(&record)?.guarantee().clone();
-                match VerifiedGuarantee::verify(&*chain, guarantee) {
-                    Ok(_) => {
-                        custody.invalid_guarantees.lock().remove(&position);
-                        complete.extend(record.shard_index().map(|_| position));
-                    }
+                match VerifiedGuarantee::verify(&*this.chain, guarantee) {
+                    Ok(_) if record.shard_index().is_none() => {}
+                    Ok(_) => _ = custody.invalid_guarantees.lock().remove(&position),
                     Err(GuaranteeError::UnknownEpoch(_)) => return Err(Reason::UnknownEpoch.into()),
-                    Err(_) => _ = custody.invalid_guarantees.lock().insert(position),
+                    Err(_) => {
+                        let entry = to_entry(&record);
+                        let status = this.read_ledger(|state| state.get_status(&entry));
+                        let mut confirmer = this.ledger.create_confirmer();
+                        let is_expired = matches!(status, Some(Status::Dropped | Status::Closed))
+                            && this.ledger.is_head_confirmed()
+                            && matches!(confirmer.confirm_shard(entry.core, position), Ok(false));
+                        custody.invalid_guarantees.lock().insert(position, is_expired);
+                        invalid.push(position);
+                    }
                 }
             }
-            Ok(complete)
+            Ok(invalid)
         })
         .await
     }
@@ -261,7 +214,7 @@ impl Synchronizer {
 
 #[cfg(test)]
 mod tests {
-    use coreguard_store::{Entry, Identity, MemoryFileSystem, Record, Store, StoreConfig};
+    use coreguard_store::{Entry, Identity, MemoryFileSystem, Record, StoreConfig};
 
     use super::*;
 
@@ -288,11 +241,10 @@ mod tests {
         }));
         store.append(&records).unwrap();
 
-        let (mut anchors, catalog) =
-            (store.get_anchor_slots(), Catalog { store, unverified_checkpoint: Arc::default() });
+        let mut anchors = store.get_anchor_slots();
         let mut pages = Vec::new();
         while !anchors.is_empty() {
-            let (start, page) = catalog.list_last_page(anchors.clone()).unwrap();
+            let (start, page) = list_last_page(&store, anchors.clone()).unwrap();
             assert!(page.len() <= COPY_BATCH_SIZE || start + 1 == anchors.end);
             anchors.end = start;
             pages.insert(0, page);

@@ -13,7 +13,7 @@ use coreguard_runtime::{Pool, run_blocking};
 use coreguard_store::{Error, Store};
 use rangemap::RangeSet;
 
-use super::{Custody, overtaken::get_first_undecided, progress::load_state};
+use super::{Custody, progress::load_state};
 
 /// A restart repeats the work of this many slots, and a save costs two syncs.
 pub const SAVE_INTERVAL_SLOTS: Slot = 64;
@@ -64,6 +64,8 @@ impl<Basis: Decode + Encode> SavedScan<Basis> {
 impl Custody {
     /// Returns the anchor slots that can gain reports after a save, which the next start must scan.
     pub(super) fn get_growing_slots(&self) -> Range<Slot> {
-        get_first_undecided(&self.seals.get_closure()).min(Slot::MAX - 1)..Slot::MAX
+        let start = self.progress.get_compared_end().min(self.progress.get_synced_end());
+        let candidates = self.candidates.list_sources().into_iter();
+        candidates.map(|(entry, _)| entry.anchor_slot).fold(start, Slot::min)..Slot::MAX
     }
 }

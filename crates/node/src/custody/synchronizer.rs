@@ -1,43 +1,49 @@
-//! Keeps the store in step with those of peers, whatever state the disk was in.
+//! Keeps the store in step with the ledger and with peers, whatever state the disk was in.
 //!
 //! | Module | Duty |
 //! |---|---|
 //! | `recent` | Copies the newest guarantees from a few peers |
-//! | `admission` | Stores the older ones that the validators' seals admit, and closes their slots |
-//! | `history` | Schedules that |
-//! | `overtaken` | Stores those of slots that expired before they closed, but are not deletable yet |
-//! | `revision` | Withdraws a report that can get no certificate, or reverses an exclusion |
-//! | `restoration` | Reverses the withdrawal of a report whose shards a quorum stores |
-//! | `revalidation` | Replaces the guarantees that were stored under a replaced schedule record |
-//! | `inheritance` | Takes over the exclusions of the index's previous holder |
-//! | `quarantine` | Stores that holder's undecided reports, without a statement about them |
-//! | `divergence` | Announces held reports to the validators that have excluded them |
-//! | `certification` | Records which reports had a quorum of holders |
-//! | `adoption` | Obtains announced and damaged guarantees |
+//! | `certified` | Copies the guarantees that the ledger's events name, from a saved `cursor` |
+//! | `open_slots` | Finds the missed reports of open slots in the listings of peers |
+//! | `candidates` | Stores uncertified reports that enough validators hold |
+//! | `adoption` | Obtains and stores guarantees for those tasks |
 //! | `inventory` | Counts the stored guarantees that lack their shard |
 //! | `handover` | Lists the index's earlier holders, from which `repair` copies those shards |
 //! | `transfers` | Looks missing shards up and stores them, and measures their `throughput` |
 //! | `bandwidth` | Enforces `repair_mbit` |
 //! | `recoverability` | Finds the shards that nobody can supply |
 //! | `parents` | Keeps some of the packages whose hashes stored reports name |
-//! | `root_repair` | Copies the missing roots of expired packages on which stored ones depend |
+//! | `revalidation` | Replaces the guarantees that were stored under a dropped schedule record |
 //! | `maintenance` | Flushes, scrubs and expires the store |
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
+use coreguard_protocol::Slot;
 use coreguard_recovery::Recovery;
+use coreguard_runtime::Backoff;
+use tokio::time::sleep;
 
 use super::{Bandwidth, Custody, inventory::Inventory, transfers::Transfers};
 use crate::{
     Settings,
     chain::{Chain, Peers},
+    ledger::Ledger,
     limits::LoadMonitor,
+    request::RequestError,
     supervisor::Supervisor,
+    timing::SYNC_RETRY_DELAY,
 };
+
+/// The open requests of one poll of all validators.
+pub(super) const CONCURRENT_QUERY_COUNT: usize = 32;
+const MIN_SWEEP_INTERVAL_SLOTS: Slot = 4;
+/// The sweep interval grows with the number of validators. At 1,023 it is 127 slots.
+const VALIDATORS_PER_INTERVAL_SLOT: Slot = 8;
 
 pub struct Synchronizer {
     pub custody: Arc<Custody>,
     pub chain: Arc<Chain>,
+    pub ledger: Arc<Ledger>,
     pub peers: Peers,
     pub recovery: Recovery,
     pub load: Arc<LoadMonitor>,
@@ -51,21 +57,54 @@ impl Synchronizer {
     pub fn start(self, supervisor: &Supervisor) -> Arc<Self> {
         let this = Arc::new(self);
         supervisor.spawn_service("recent", this.clone().follow_recent());
-        supervisor.spawn_service("history", this.clone().follow_history());
-        supervisor.spawn_service("skipped slots", this.clone().record_skipped_slots());
-        supervisor.spawn_service("overtaken reports", this.clone().copy_overtaken_reports());
-        supervisor.spawn_service("awaited slots", this.clone().serve_awaited_slots());
-        supervisor.spawn_service("restoration", this.clone().poll_withdrawn());
-        supervisor.spawn_service("inheritance", this.clone().follow_takeovers());
-        supervisor.spawn_service("quarantine", this.clone().copy_undecided_reports());
-        supervisor.spawn_service("divergences", this.clone().announce_divergences());
-        supervisor.spawn_service("announced slots", this.clone().revisit_announced_slots());
-        supervisor.spawn_service("certification", this.clone().count_certified());
+        supervisor.spawn_service("certified reports", this.clone().walk_events());
+        supervisor.spawn_service("open slots", this.clone().follow_open_slots());
+        supervisor.spawn_service("candidates", this.clone().follow_candidates());
         supervisor.spawn_service("recoverability", this.clone().poll_holders());
         supervisor.spawn_service("parents", this.clone().keep_parents());
-        supervisor.spawn_service("root repair", this.clone().repair_expired_roots());
         supervisor.spawn_service("revalidation", this.clone().revalidate_guarantees());
         supervisor.spawn_service("store maintenance", this.clone().maintain_store());
         this
+    }
+
+    pub(super) fn get_sweep_interval(&self) -> Duration {
+        let parameters = self.chain.parameters();
+        let interval_slots = Slot::from(parameters.validator_count) / VALIDATORS_PER_INTERVAL_SLOT;
+        parameters.slot_duration() * interval_slots.max(MIN_SWEEP_INTERVAL_SLOTS)
+    }
+
+    /// Repeats `attempt` with backoff until it succeeds.
+    pub(super) async fn retry<T, F: Future<Output = Result<T, RequestError>>>(
+        &self,
+        attempt: impl Fn() -> F,
+    ) -> T {
+        let backoff = Backoff::new(SYNC_RETRY_DELAY, self.chain.parameters().slot_duration());
+        let mut retry_index = 0;
+        loop {
+            match attempt().await {
+                Ok(value) => return value,
+                Err(error) => tracing::debug!(%error, "cannot compare the history with peers"),
+            }
+            sleep(backoff.get_delay(retry_index, self.chain.own_key)).await;
+            retry_index += 1;
+        }
+    }
+
+    /// Precedes each advance of the progress, so that no slot is synced while a missing shard of it
+    /// is uncounted.
+    pub(super) async fn wait_for_inventory(&self) {
+        self.wait_for_index().await;
+        while self.refresh_inventory().await.is_err() {
+            sleep(self.chain.parameters().slot_duration()).await;
+        }
+    }
+
+    pub(super) async fn wait_for_agreed_slot(&self) -> Slot {
+        self.chain.parameters().get_slot(self.chain.agreement.wait_for_agreed_time().await)
+    }
+
+    /// Returns the first anchor slot of which a peer, whose clock may be behind, takes pushes in `slot`.
+    pub(super) fn get_settled_limit(&self, slot: Slot) -> Slot {
+        self.chain.parameters().get_settled_anchor_end(slot.saturating_sub(1))
     }
 }

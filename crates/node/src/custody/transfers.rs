@@ -1,18 +1,17 @@
 //! Looks missing shards up, and stores those that arrive other than by a push.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::collections::BTreeSet;
 
 use coreguard_coding::Shard;
 use coreguard_network::TrafficClass;
 use coreguard_protocol::{Reason, VerifiedGuarantee, messages::ListPosition};
 use coreguard_recovery::{FetchOptions, Source};
-use coreguard_runtime::{Pool, RateLimiter, run_blocking};
+use coreguard_runtime::{Pool, run_blocking};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::Instant;
 
 use super::{
     Arrival, Origin, Synchronizer,
-    divergence::Divergences,
     record::decode_guarantee,
     throughput::{Amount, Throughput},
 };
@@ -24,9 +23,6 @@ pub struct Transfers {
     claims: Claims,
     /// A pull reserves memory that imports share, and its announcer may never answer.
     pub(super) pulls: PeerTurns,
-    /// Held during a round of `admission`.
-    pub(super) round_lock: tokio::sync::Mutex<()>,
-    pub(super) divergences: Mutex<Divergences>,
     pub(super) throughput: Mutex<Throughput>,
 }
 
@@ -34,17 +30,6 @@ impl Transfers {
     /// Returns the length of all shards and proofs that repair has stored.
     pub fn get_restored_bytes(&self) -> u64 {
         self.throughput.lock().restored.len
-    }
-}
-
-/// Starts operations in order of arrival, each when the cost of the earlier ones has elapsed.
-#[derive(Default)]
-pub struct Pacer(Mutex<RateLimiter>);
-
-impl Pacer {
-    pub async fn wait_for_turn(&self, cost: Duration) {
-        let start = self.0.lock().reserve(Instant::now(), cost);
-        sleep_until(start).await;
     }
 }
 

@@ -14,7 +14,7 @@ use crate::{chain::Chain, request::RequestError};
 pub enum Origin {
     /// It arrives in its distribution window, and within its group's quota. Ingest checks both.
     Live,
-    /// The validators' seals admit it, or this validator has already stored it.
+    /// The ledger has certified it, enough validators hold it, or this validator has stored it.
     Admitted,
 }
 
@@ -129,8 +129,8 @@ impl Verifier {
     fn admit(&self, origin: Origin, guarantee: &VerifiedGuarantee) -> Result<(), RequestError> {
         let (parameters, time) = (self.chain.parameters(), self.chain.now());
         if origin == Origin::Admitted {
-            // The slot closes without a refused report, so the local clock must not decide this.
-            let is_deletable = guarantee.anchor_slot() < self.chain.get_deletable_anchor_end();
+            // A certified report is needed until it is deleted, so the local clock must not decide this.
+            let is_deletable = guarantee.anchor_slot() < self.chain.get_retained_start();
             return if is_deletable { Err(Reason::Expired.into()) } else { Ok(()) };
         }
         if guarantee.is_expired(parameters, parameters.get_slot(time)) {

@@ -1,6 +1,6 @@
 //! Collects the assurances of one package, and turns them into its certificate.
 //!
-//! Only a guarantor with a waiting builder verifies a whole quorum. The others verify a secret
+//! A guarantor verifies a whole quorum only for a builder that does not. The others verify a secret
 //! random sample before they stop working on the package. See `journal/certificates.md`.
 
 use std::{collections::BTreeSet, sync::Arc};
@@ -20,6 +20,8 @@ use crate::chain::Chain;
 
 /// Assurances are verified as they arrive, so that only the last batch delays the certificate.
 const VERIFICATION_BATCH_LEN: usize = 128;
+/// If all assurances from one of two co-guarantors are false, one such sample in 256 misses that.
+const FORWARDED_SAMPLE_LEN: usize = 8;
 /// The probability that a set without a valid quorum passes its sample.
 const MAX_SAMPLE_ERROR: f64 = 1e-6;
 
@@ -79,6 +81,19 @@ impl Collector {
             let unverified = self.borrow().list_unverified();
             self.verify(chain, guarantee, unverified).await;
         }
+    }
+
+    /// Returns whether a few random assurances from the co-guarantors are all valid.
+    pub async fn verify_forwarded_sample(
+        &self,
+        chain: &Arc<Chain>,
+        guarantee: &VerifiedGuarantee,
+    ) -> bool {
+        let mut forwarded = self.borrow().list_unverified();
+        forwarded.retain(|&(_, provenance)| provenance != Provenance::Collected);
+        let mut rng = chain.create_rng("forwarded sample");
+        let sample = forwarded.choose_multiple(&mut rng, FORWARDED_SAMPLE_LEN).copied().collect();
+        self.verify(chain, guarantee, sample).await
     }
 
     /// Waits until a call of [`Self::certify`] has returned.
@@ -242,7 +257,7 @@ impl AssuranceSet {
         }
     }
 
-    fn list(&self) -> impl Iterator<Item = (Assurance, Provenance)> {
+    pub fn list(&self) -> impl Iterator<Item = (Assurance, Provenance)> {
         ((0..).zip(&self.signatures).zip(&self.provenances)).filter_map(
             |((validator, &signature), &provenance)| {
                 Some((Assurance { validator, signature }, provenance?))

@@ -9,7 +9,7 @@ use std::{
     future::pending,
 };
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use coreguard_coding::{BundleShards, EncodedPackage, SegmentShards};
 use coreguard_network::{Stream, TrafficClass, get_transfer_time};
 use coreguard_protocol::{
@@ -67,6 +67,14 @@ impl EarlyPushes {
             }
         }
         targets.sort_by_key(|target| target.duty);
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.pushes.is_empty()
+    }
+
+    pub fn contains(&self, assurer: &PeerDetails) -> bool {
+        self.pushes.contains_key(&assurer.id.0)
     }
 
     /// Removes a push in order to complete it.
@@ -185,12 +193,29 @@ impl Distributor {
         else {
             return;
         };
-        let rows = get_rows(self.chain.parameters().get_shard_index(task.header.core, validator));
+        let mut rows =
+            get_rows(self.chain.parameters().get_shard_index(task.header.core, validator));
+        if let [Some(bundle_shard), Some(segment_shards)] = &mut rows {
+            self.omit_overlap(&assurer, bundle_shard, segment_shards);
+        }
         let unsent_rows: Vec<_> = rows.into_iter().flatten().skip(push.part_count).collect();
         push.part_count += unsent_rows.len();
         // A send queues all its data when it is first polled.
         push.stream.send_all(unsent_rows).now_or_never();
         task.early_pushes.pushes.insert(assurer.id.0, push);
+    }
+
+    /// Removes the start of `segment_shards` that repeats `bundle_shard`, if `assurer` can restore it.
+    pub(super) fn omit_overlap(
+        &self,
+        assurer: &PeerDetails,
+        bundle_shard: &[u8],
+        segment_shards: &mut Bytes,
+    ) {
+        let len = self.chain.parameters().code().measure_overlap(bundle_shard, segment_shards);
+        if len > 0 && self.endpoint.is_current_release(&assurer.id) {
+            segment_shards.advance(len);
+        }
     }
 
     /// Returns `None` unless `assurer` is connected.

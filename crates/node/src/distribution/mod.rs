@@ -5,18 +5,28 @@
 //! | `targets` | Divides the assurers between the three guarantors |
 //! | `rows` | Groups the assurers of small shards by relay |
 //! | `early` | Sends shards before their guarantee exists |
+//! | `lateness` | Notices that the co-guarantors are slow |
 //! | `plan` | Decides which shard to push when, with all retries and takeovers |
 //! | `scatter` | Runs the plan |
+//! | `deliveries` | Tracks the pushes in flight, as calls or on streams |
+//! | `reachability` | Tracks the validators that cannot be sent to |
 //! | `push` | Delivers shards, directly or through a relay |
 //! | `silent_relays` | Remembers the relays that did not answer |
 //! | `shards` | Holds the shards that may still be pushed |
 //! | `collector` | Collects and verifies the assurances |
 //! | `receive` | The assurer's side |
+//! | `call_server` | Receives small shards and assurances without streams |
+//! | `aggregator` | Passes assurances to a nearby builder |
 
+mod aggregator;
+mod call_server;
 mod collector;
+mod deliveries;
 mod early;
+mod lateness;
 mod plan;
 mod push;
+mod reachability;
 mod receive;
 mod rows;
 mod scatter;
@@ -31,6 +41,8 @@ use coreguard_protocol::{Group, ValIndex, messages::EarlyShardHeader};
 use tokio::{sync::watch, time::Instant};
 
 pub use self::{
+    aggregator::Aggregator,
+    call_server::CallServer,
     collector::{Collector, Provenance},
     early::EarlyShards,
     receive::Assurer,
@@ -48,6 +60,7 @@ pub struct Distributor {
     /// The configured rate. The measured one also falls when only the receivers are slow.
     pub link_mbit: u32,
     pub silent_relays: silent_relays::SilentRelays,
+    pub cosigner_lateness: lateness::CosignerLateness,
 }
 
 /// One guarantor's part in the distribution of one package.
@@ -59,6 +72,8 @@ pub struct ScatterTask<'a, G> {
     pub deadline: Instant,
     pub group_view: watch::Receiver<G>,
     pub collector: &'a Collector,
+    /// The validator near the builder, which assurers also answer.
+    pub aggregator: Option<ValIndex>,
     pub early_pushes: early::EarlyPushes,
 }
 

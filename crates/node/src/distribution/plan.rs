@@ -2,7 +2,8 @@
 //!
 //! Each guarantor pushes its own third at once. It takes over other shards by one rule: the
 //! assurances that it has or still expects must exceed the quorum by a surplus. After the quorum,
-//! whatever stays unassured is pushed by one backup after the other.
+//! whatever stays unassured is pushed by one backup after the other. Small shards of an absent
+//! guarantor are all taken over at once, and an unreachable validator is neither expected nor sent to.
 //!
 //! A slow network must not cause more traffic, or overload would sustain itself. So an assurance is
 //! expected for as long as the own third suggests, retries back off and draw on the node's
@@ -10,6 +11,7 @@
 
 use std::time::Duration;
 
+use coreguard_network::get_transfer_time;
 use coreguard_protocol::{Parameters, ValIndex};
 use coreguard_runtime::Backoff;
 use tokio::time::Instant;
@@ -18,12 +20,26 @@ use super::{
     GroupView, Presence,
     targets::{Duty, Target},
 };
-use crate::{limits::Urgency, timing::Timing};
+use crate::{
+    limits::Urgency,
+    timing::{Timing, URGENT_RETRY_DELAY},
+};
 
 /// A surplus of a tenth of the validators reaches the quorum without their slowest eighth.
 const SURPLUS_DIVISOR: usize = 10;
 /// A retry that another signer is expected to make waits this many times longer.
 const BACKUP_RETRY_FACTOR: u32 = 4;
+/// An overdue call is repeated this many queueing delays later.
+const OVERDUE_DELAY_FACTOR: u32 = 40;
+/// If a third leaves the uplink within this time, more shards than the quorum needs delay no other.
+pub const MAX_SMALL_THIRD_TIME: Duration = Duration::from_millis(50);
+/// On a faster link, CPU time limits a scatter: an executor that also receives shards sends about this much.
+const MAX_SCATTER_MBIT: u32 = 1_000;
+
+/// Returns the time in which a guarantor sends a third of `third_len` bytes.
+pub fn estimate_third_time(third_len: usize, link_mbit: u32) -> Duration {
+    get_transfer_time(third_len, link_mbit.min(MAX_SCATTER_MBIT))
+}
 
 /// Returns how many assurances a guarantor must have or expect: the quorum and its surplus.
 pub fn get_required_count(parameters: &Parameters) -> usize {
@@ -35,6 +51,7 @@ pub struct ScatterPlan {
     required_count: usize,
     timing: Timing,
     is_relayed: bool,
+    has_small_shards: bool,
     /// The transfer time of half a third. Early shards can answer sooner, but a co-guarantor that
     /// signed later still needs it.
     min_median_time: Duration,
@@ -51,10 +68,21 @@ pub struct ScatterPlan {
 struct TargetState {
     target: Target,
     assured_count: usize,
+    /// Always true for a row, whose members the relay may reach although this guarantor does not.
+    is_reachable: bool,
     /// When the push that is in flight began.
     push_start: Option<Instant>,
     attempt_count: u32,
+    /// Whether a push has ended otherwise than by being overdue.
+    has_ended: bool,
     last_completion: Instant,
+}
+
+/// How much longer a duplicate waits while replies are late for lack of CPU time.
+#[derive(Clone, Copy)]
+struct OverloadDelays {
+    relay_takeover: Duration,
+    overdue_call: Duration,
 }
 
 /// Shards to send in one stream.
@@ -62,8 +90,16 @@ pub struct Push {
     pub target_index: usize,
     /// One validator, or members of one row in ascending order.
     pub validators: Vec<ValIndex>,
+    pub is_retry: bool,
     /// How many of the row's reachable relays to skip, or `None` for a direct push.
     pub relay_rank: Option<usize>,
+}
+
+/// A push that has ended.
+pub struct Completion {
+    pub target_index: usize,
+    /// Whether it was a call whose reply may only be late.
+    pub is_overdue: bool,
 }
 
 /// What to do after a call of [`ScatterPlan::poll`].
@@ -81,6 +117,11 @@ pub struct Actions {
 pub trait ScatterView: GroupView {
     fn get_assured_count(&self) -> usize;
     fn is_assured(&self, validator: ValIndex) -> bool;
+    fn is_reachable(&self, validator: ValIndex) -> bool;
+    /// Returns whether a late reply is likelier to mean a fault than a queue.
+    fn has_spare_capacity(&self) -> bool;
+    /// Returns the queueing delay that recent replies imply.
+    fn get_reply_delay(&self) -> Duration;
     /// Charges the repetition of `shard_count` shards to the retry budget, unless it is too low.
     fn try_retry(&self, shard_count: usize, urgency: Urgency) -> bool;
 }
@@ -97,8 +138,10 @@ impl ScatterPlan {
         let to_state = |target| TargetState {
             target,
             assured_count: 0,
+            is_reachable: true,
             push_start: None,
             attempt_count: 0,
+            has_ended: false,
             last_completion: start,
         };
         Self {
@@ -106,6 +149,7 @@ impl ScatterPlan {
             required_count: get_required_count(parameters),
             timing,
             is_relayed,
+            has_small_shards: third_transfer_time <= MAX_SMALL_THIRD_TIME,
             min_median_time: third_transfer_time / 2,
             start,
             targets: targets.into_iter().map(to_state).collect(),
@@ -127,6 +171,16 @@ impl ScatterPlan {
         self.observe(now, view);
         let (mut actions, mut ready) = (Actions::default(), Vec::new());
         let mut expected_count = view.get_assured_count();
+        let overload_delays = OverloadDelays {
+            relay_takeover: self.timing.relay_retry_delay * (!view.has_spare_capacity()).into(),
+            overdue_call: view.get_reply_delay() * OVERDUE_DELAY_FACTOR,
+        };
+        // Normally, the other sound guarantor takes over as many shards as this one.
+        let is_absent =
+            |state: &TargetState| view.get_presence(state.target.owner) == Presence::Absent;
+        let is_alone =
+            self.has_small_shards && !self.is_relayed && self.targets.iter().any(is_absent);
+        let helper_count = if is_alone { 1 } else { 2 };
         for (index, state) in self.targets.iter().enumerate() {
             let (is_in_flight, unassured_count) =
                 (state.push_start.is_some(), state.count_unassured());
@@ -134,22 +188,31 @@ impl ScatterPlan {
                 actions.obsolete_targets.extend(is_in_flight.then_some(index));
                 continue;
             }
-            let is_takeover = state.target.duty != Duty::Own;
+            if !state.is_reachable {
+                continue;
+            }
             let presence = view.get_presence(state.target.owner);
+            let is_inherited = self.has_small_shards
+                && (state.target.duty, presence) == (Duty::FirstBackup, Presence::Absent)
+                && !state.is_owner();
+            let is_takeover = state.target.duty != Duty::Own;
             if self.quorum_instant.is_none() {
                 let overdue_instant = self.get_overdue_instant(state, presence);
                 if overdue_instant.is_none_or(|instant| now < instant) {
                     actions.limit_timeout(overdue_instant);
-                    // The other sound guarantor takes over as many.
-                    expected_count += unassured_count << usize::from(is_takeover && is_in_flight);
+                    expected_count += unassured_count
+                        * if is_takeover && is_in_flight { helper_count } else { 1 };
                     if is_takeover {
                         continue;
                     }
                 }
             }
-            match self.get_ready_instant(state, presence).filter(|_| !is_in_flight) {
+            if is_in_flight {
+                continue;
+            }
+            match self.get_ready_instant(state, presence, overload_delays) {
                 Some(instant) if instant <= now => {
-                    ready.push((is_takeover, state.attempt_count, presence, index))
+                    ready.push((is_takeover && !is_inherited, state.attempt_count, presence, index))
                 }
                 instant => actions.limit_timeout(instant),
             }
@@ -158,7 +221,7 @@ impl ScatterPlan {
             Some(_) => (Urgency::Deferrable, usize::MAX),
             None => {
                 let shortfall = self.required_count.saturating_sub(expected_count);
-                (Urgency::Critical, shortfall.div_ceil(2))
+                (Urgency::Critical, shortfall.div_ceil(helper_count))
             }
         };
         if now < self.budget_instant {
@@ -191,14 +254,20 @@ impl ScatterPlan {
                 state.target.validators.clone().filter(|&index| !view.is_assured(index)).collect();
             let relay_rank =
                 self.is_relayed.then_some(attempt_count as usize + usize::from(is_duplicate));
-            actions.pushes.push(Push { target_index, validators, relay_rank });
+            actions.pushes.push(Push {
+                target_index,
+                validators,
+                is_retry: attempt_count > 0,
+                relay_rank,
+            });
         }
         actions
     }
 
-    /// Notes that the push to `target_index` ended. Shards that stay unassured are pushed again.
-    pub fn handle_completion(&mut self, now: Instant, target_index: usize) {
-        let state = &mut self.targets[target_index];
+    /// Notes that a push ended. Shards that stay unassured are pushed again.
+    pub fn handle_completion(&mut self, now: Instant, completion: Completion) {
+        let state = &mut self.targets[completion.target_index];
+        state.has_ended |= !completion.is_overdue;
         state.push_start = None;
         state.attempt_count += 1;
         state.last_completion = now;
@@ -207,21 +276,28 @@ impl ScatterPlan {
     fn observe(&mut self, now: Instant, view: &impl ScatterView) {
         for state in &mut self.targets {
             let validators = state.target.validators.clone();
+            state.is_reachable = self.is_relayed || view.is_reachable(validators.start);
             state.assured_count = validators.filter(|&index| view.is_assured(index)).count();
         }
         self.quorum_instant =
             (view.get_assured_count() >= self.quorum).then(|| self.quorum_instant.unwrap_or(now));
         let own_third = self.targets.iter().take_while(|state| state.target.duty == Duty::Own);
         let answered = own_third.clone().filter(|state| state.assured_count > 0);
-        let pending =
-            own_third.filter(|state| state.assured_count == 0 && state.attempt_count == 0);
+        let pending = own_third
+            .filter(|state| state.assured_count == 0 && !state.has_ended)
+            .filter(|state| state.is_reachable);
         if self.median_instant.is_none() && answered.count() >= pending.count() {
             self.median_instant = Some(now);
         }
     }
 
     /// Returns when the next push to an idle target may start, or `None` if none will.
-    fn get_ready_instant(&self, state: &TargetState, owner_presence: Presence) -> Option<Instant> {
+    fn get_ready_instant(
+        &self,
+        state: &TargetState,
+        owner_presence: Presence,
+        overload_delays: OverloadDelays,
+    ) -> Option<Instant> {
         let (timing, duty) = (&self.timing, state.target.duty);
         // The rest of a row that its relay has served is probably down.
         let is_served = state.assured_count > 0;
@@ -233,7 +309,7 @@ impl ScatterPlan {
             None if duty == Duty::Own => self.start,
             // Another relay has no batches to add the row to, so it wakes every member for one shard.
             None if self.is_relayed && owner_presence == Presence::Signed => {
-                self.start + self.get_expectation_timeout()? + timing.relay_retry_delay
+                self.start + self.get_expectation_timeout()? + overload_delays.relay_takeover
             }
             // The first backup goes first, and a late owner needs its downlink for the bundle.
             None if duty == Duty::SecondBackup || state.is_owner() => {
@@ -246,6 +322,8 @@ impl ScatterPlan {
         let delay = retry_index.map(|index| self.get_backoff().get_delay(index, state.get_seed()));
         let delay =
             delay.unwrap_or_default() * if is_responsible { 1 } else { BACKUP_RETRY_FACTOR };
+        let is_overdue = state.attempt_count > 0 && !state.has_ended;
+        let delay = delay + overload_delays.overdue_call * is_overdue.into();
         Some(not_before.max(state.last_completion + delay))
     }
 
@@ -253,6 +331,9 @@ impl ScatterPlan {
         let Timing { relay_retry_delay, push_retry_delay, .. } = self.timing;
         match self.is_relayed {
             true => Backoff::new(relay_retry_delay, 8 * relay_retry_delay),
+            false if self.has_small_shards && self.quorum_instant.is_none() => {
+                Backoff::new(URGENT_RETRY_DELAY.min(push_retry_delay), 16 * push_retry_delay)
+            }
             false => Backoff::new(push_retry_delay, 16 * push_retry_delay),
         }
     }
@@ -317,12 +398,18 @@ mod tests {
     struct Model {
         assured: BTreeSet<ValIndex>,
         signers: Vec<ValIndex>,
+        /// The validators that the transport knows to be dead.
+        unreachable: BTreeSet<ValIndex>,
         is_budget_empty: bool,
     }
 
     impl GroupView for Model {
         fn get_presence(&self, guarantor: ValIndex) -> Presence {
-            if self.signers.contains(&guarantor) { Presence::Signed } else { Presence::Unsigned }
+            match self.signers.contains(&guarantor) {
+                true => Presence::Signed,
+                false if self.is_reachable(guarantor) => Presence::Unsigned,
+                false => Presence::Absent,
+            }
         }
     }
 
@@ -335,9 +422,25 @@ mod tests {
             self.assured.contains(&validator)
         }
 
+        fn is_reachable(&self, validator: ValIndex) -> bool {
+            !self.unreachable.contains(&validator)
+        }
+
+        fn has_spare_capacity(&self) -> bool {
+            true
+        }
+
+        fn get_reply_delay(&self) -> Duration {
+            Duration::ZERO
+        }
+
         fn try_retry(&self, _: usize, _: Urgency) -> bool {
             !self.is_budget_empty
         }
+    }
+
+    fn complete(push: &Push) -> Completion {
+        Completion { target_index: push.target_index, is_overdue: false }
     }
 
     fn build_plan(own_index: ValIndex, is_relayed: bool, start: Instant) -> ScatterPlan {
@@ -364,12 +467,19 @@ mod tests {
         is_relayed: bool,
         is_dead: impl Fn(ValIndex) -> bool,
     ) -> (Duration, usize, usize) {
+        simulate_model(Model { signers: signers.to_vec(), ..Model::default() }, is_relayed, is_dead)
+    }
+
+    fn simulate_model(
+        mut model: Model,
+        is_relayed: bool,
+        is_dead: impl Fn(ValIndex) -> bool,
+    ) -> (Duration, usize, usize) {
         let (parameters, start) = (Parameters::new(1_023, Duration::ZERO), Instant::now());
         let rows = Rows::new(&parameters);
 
         let mut plans: Vec<_> =
-            signers.iter().map(|&own| build_plan(own, is_relayed, start)).collect();
-        let mut model = Model { signers: signers.to_vec(), ..Model::default() };
+            model.signers.iter().map(|&own| build_plan(own, is_relayed, start)).collect();
         let mut pushes: Vec<(Instant, usize, Push)> = Vec::new();
         for now in (0..600).map(|tick| start + TICK * tick) {
             for (_, sender, push) in pushes.iter().filter(|&&(due, ..)| due == now) {
@@ -381,7 +491,7 @@ mod tests {
                     model
                         .assured
                         .extend(push.validators.iter().filter(|&&validator| !is_dead(validator)));
-                    plans[*sender].handle_completion(now, push.target_index);
+                    plans[*sender].handle_completion(now, complete(push));
                 }
             }
             for (sender, plan) in plans.iter_mut().enumerate() {
@@ -405,7 +515,7 @@ mod tests {
         plan.poll(start, &model)
             .pushes
             .iter()
-            .for_each(|push| plan.handle_completion(start, push.target_index));
+            .for_each(|push| plan.handle_completion(start, complete(push)));
         assert!(plan.poll(start + parameters.slot_duration(), &model).pushes.is_empty());
         model.is_budget_empty = false;
         let deadline = start + parameters.slot_duration() + plan.timing.push_retry_delay;
@@ -424,7 +534,7 @@ mod tests {
         let mut model = Model { signers: GROUP.to_vec(), ..Model::default() };
         for push in plan.poll(start, &model).pushes {
             model.assured.extend(&push.validators[10..]);
-            plan.handle_completion(start, push.target_index);
+            plan.handle_completion(start, complete(&push));
         }
         plan.poll(start + LATENCY, &model);
         let due_instant = start + 2 * (LATENCY + TICK) + plan.timing.slot / 2;
@@ -439,7 +549,7 @@ mod tests {
         let is_dead = |validator| validator < 15 * 31 && validator % 31 == 0;
         let (time_to_quorum, _, assured_count) = simulate(&GROUP, true, is_dead);
         assert_eq!(assured_count, 1_023 - 15);
-        assert!(time_to_quorum < Duration::from_secs(3), "{time_to_quorum:?}");
+        assert!(time_to_quorum < 4 * LATENCY, "{time_to_quorum:?}");
     }
 
     #[test]
@@ -453,11 +563,35 @@ mod tests {
     }
 
     #[test]
+    fn known_outages_cost_neither_time_nor_pushes_nor_retries() {
+        let unreachable = BTreeSet::from_iter((1..1_000).step_by(5).chain([GROUP[2]]));
+        let model = Model {
+            signers: GROUP[..2].to_vec(),
+            unreachable: unreachable.clone(),
+            is_budget_empty: true,
+            ..Model::default()
+        };
+        let live_count = 1_023 - unreachable.len();
+        let outcome = simulate_model(model, false, |validator| unreachable.contains(&validator));
+        assert_eq!(outcome, (LATENCY, live_count, live_count));
+    }
+
+    #[test]
     fn quorum_is_reached_when_only_a_quorum_is_alive() {
         let is_dead =
             |validator| validator == 1_000 || (100..440).contains(&validator) && validator != 400;
         let (time_to_quorum, _, assured_count) = simulate(&GROUP[..2], false, is_dead);
         assert_eq!(assured_count, 683);
         assert!(time_to_quorum <= 8 * LATENCY, "{time_to_quorum:?}");
+    }
+
+    #[test]
+    fn maximum_shards_are_not_small_on_any_link() {
+        let is_small = |shard_len: usize, link_mbit| {
+            estimate_third_time(341 * shard_len, link_mbit) <= MAX_SMALL_THIRD_TIME
+        };
+        for link_mbit in [500, 10_000, 100_000] {
+            assert!(is_small(6_000, link_mbit) && !is_small(37_000, link_mbit), "{link_mbit}");
+        }
     }
 }

@@ -1,13 +1,15 @@
-//! Delivers one shard directly (CE 204 and 241), or the shards of a row through its relay (CE 212).
+//! Delivers one shard directly (CE 204, also as a call, and 241), or the shards of a row through its relay (CE 212).
 
 use std::{collections::BTreeSet, sync::Arc};
 
 use bytes::Bytes;
 use coreguard_coding::{EncodedPackage, Shard};
-use coreguard_network::{Stream, TrafficClass};
+use coreguard_network::{CallOutcome, CallSet, Stream, TrafficClass};
 use coreguard_protocol::{
-    Assurance, Epoch, PeerDetails, Reason, ValIndex, VerifiedGuarantee, codec,
-    messages::{MAX_SMALL_MESSAGE_LEN, MAX_STATUS_LEN, RelayReply, ShardParts, kind},
+    Assurance, Epoch, PeerDetails, Reason, Refusal, ValIndex, VerifiedGuarantee, codec,
+    messages::{
+        MAX_SMALL_MESSAGE_LEN, MAX_STATUS_LEN, MIN_AGGREGATOR_GAIN, RelayReply, ShardParts, kind,
+    },
 };
 use coreguard_request::{call, methods::GetNodeStatus};
 use futures::FutureExt;
@@ -40,6 +42,10 @@ pub struct Pusher<'a> {
     collector: &'a Collector,
     guarantee: VerifiedGuarantee,
     encoded_guarantee: Bytes,
+    /// `None` if assurances reach the builder about as soon through this guarantor.
+    encoded_aggregator: Bytes,
+    /// The holders at the scatter's start, who get its calls.
+    first_holders: Option<Arc<Epoch>>,
     shards: Mutex<OutgoingShards>,
     early_pushes: Mutex<EarlyPushes>,
     /// The validators that refused with `DiskFull`.
@@ -55,11 +61,24 @@ impl<'a> Pusher<'a> {
         guarantee: VerifiedGuarantee,
         shards: Arc<EncodedPackage>,
         early_pushes: EarlyPushes,
+        aggregator: Option<ValIndex>,
     ) -> Self {
+        let first_holders = distributor.chain.get_assuring_epoch(&guarantee).ok();
+        // In an overload, queues make every validator look distant.
+        let aggregator = aggregator.filter(|_| distributor.load.replies.get_delay().is_zero());
+        let is_distant = |&index: &ValIndex| {
+            let holders = first_holders.as_ref().map(|holders| &holders.roster().validators);
+            holders.and_then(|holders| holders.get(usize::from(index))).is_some_and(|holder| {
+                let state = distributor.endpoint.get_peer_state(&holder.to_peer().id);
+                state.is_connected && state.rtt > Some(MIN_AGGREGATOR_GAIN)
+            })
+        };
         Self {
             distributor,
             collector,
             encoded_guarantee: guarantee.encode(),
+            encoded_aggregator: codec::encode(&aggregator.filter(is_distant)),
+            first_holders,
             guarantee,
             shards: Mutex::new(OutgoingShards::All(shards)),
             early_pushes: Mutex::new(early_pushes),
@@ -85,8 +104,50 @@ impl<'a> Pusher<'a> {
             .retain_shards(unassured.map(|index| parameters.get_shard_index(core, index)));
     }
 
-    /// Performs `push`, and adds its assurances to the collector.
-    pub async fn deliver(&self, push: Push, class: TrafficClass) {
+    /// Adds `push` to `calls`, tagged with its target index. Returns `false` if it needs [`Self::deliver`].
+    pub fn try_call(&self, calls: &CallSet, push: &Push, class: TrafficClass) -> bool {
+        let validator = push.validators[0];
+        if push.is_retry || push.relay_rank.is_some() {
+            return false;
+        }
+        let (Some(holders), Some(shard)) = (&self.first_holders, self.get_shard(validator)) else {
+            return false;
+        };
+        let holder = holders.get_validator(validator).to_peer();
+        let Shard { bundle_shard, segment_shards, justification } = shard;
+        let messages = [
+            self.encoded_guarantee.clone(),
+            bundle_shard,
+            segment_shards,
+            justification,
+            self.encoded_aggregator.clone(),
+        ];
+        !self.early_pushes.lock().contains(&holder)
+            && calls.send(push.target_index as u16, &holder.id, class, &messages)
+    }
+
+    /// Adds the assurances in the `outcomes` of calls to the collector.
+    pub fn collect_calls(&self, outcomes: Vec<(ValIndex, CallOutcome)>) {
+        let mut assurances = Vec::new();
+        for (validator, outcome) in outcomes {
+            match outcome {
+                CallOutcome::Reply(ref reply) => assurances.extend(
+                    codec::decode::<Assurance>(reply).ok().filter(|own| own.validator == validator),
+                ),
+                CallOutcome::Refused(code) => {
+                    let reason = Refusal::from_stream_code(code).map(|refusal| refusal.reason);
+                    self.full_disks
+                        .lock()
+                        .extend((reason == Some(Reason::DiskFull)).then_some(validator));
+                }
+                CallOutcome::Overdue => {}
+            }
+        }
+        self.insert_assurances(assurances);
+    }
+
+    /// Performs `push`, adds its assurances to the collector, and returns whether it succeeded.
+    pub async fn deliver(&self, push: Push, class: TrafficClass) -> bool {
         let Distributor { chain, load, .. } = self.distributor;
         let mut last_relay = None;
         let delivery = match push.relay_rank {
@@ -102,6 +163,7 @@ impl<'a> Pusher<'a> {
         if matches!(result, Ok(Err(error)) if error.0.reason == Reason::DiskFull) {
             self.full_disks.lock().extend(&push.validators);
         }
+        matches!(result, Ok(Ok(())))
     }
 
     /// Blames `relay` only if most validators have answered in that time, which rules out overload.
@@ -128,7 +190,9 @@ impl<'a> Pusher<'a> {
             return self
                 .collect(&[validator], vec![self.distributor.assurer.assure(arrival).await?]);
         }
-        let parts = [shard.bundle_shard, shard.segment_shards, shard.justification];
+        let Shard { bundle_shard, mut segment_shards, justification } = shard;
+        self.distributor.omit_overlap(&holder, &bundle_shard, &mut segment_shards);
+        let parts = [bundle_shard, segment_shards, justification];
         let guarantee = [self.encoded_guarantee.clone()];
         let early_push = self.early_pushes.lock().remove(&holder);
         if let Some(EarlyPush { mut stream, part_count, .. }) = early_push {
@@ -255,9 +319,15 @@ impl<'a> Pusher<'a> {
         if !assurances.iter().all(|assurance| validators.contains(&assurance.validator)) {
             return Err(Reason::Malformed.into());
         }
-        self.distributor.load.record_successes(assurances.len());
-        self.collector.insert(assurances, Provenance::Collected);
+        self.insert_assurances(assurances);
         Ok(())
+    }
+
+    fn insert_assurances(&self, assurances: Vec<Assurance>) {
+        if !assurances.is_empty() {
+            self.distributor.load.record_successes(assurances.len());
+            self.collector.insert(assurances, Provenance::Collected);
+        }
     }
 }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use coreguard_coding::{HashedBundleShard, Shard};
+use coreguard_coding::{HashedBundleShard, Shard, restore_overlap};
 use coreguard_protocol::{
     Assurance, ChainView, CoreIndex, MAX_CLOCK_SKEW, Public, Reason, ReportGuarantee,
     WorkReportHash, codec, get_commitment, is_within_limits,
@@ -57,8 +57,32 @@ impl Assurer {
 
     /// Stores a guarantee and this validator's shard of it, and returns the assurance.
     pub async fn assure(&self, arrival: Arrival) -> Result<Assurance, RequestError> {
-        let stored = self.custody.ingest.store(Origin::Live, arrival).await?;
-        Ok(self.signer.sign_assurance(&stored.into_assurable().ok_or(Reason::BadShard)?)?)
+        self.assure_all(vec![arrival]).await.pop().expect("each arrival has a result")
+    }
+
+    /// As [`Self::assure`] for each of `arrivals`, which share one commit.
+    pub async fn assure_all(&self, arrivals: Vec<Arrival>) -> Vec<Result<Assurance, RequestError>> {
+        let results = self.store_and_sign(arrivals).await.into_iter();
+        results.map(|result| result.map(|(_, assurance)| assurance)).collect()
+    }
+
+    async fn store_and_sign(
+        &self,
+        arrivals: Vec<Arrival>,
+    ) -> Vec<Result<(WorkReportHash, Assurance), RequestError>> {
+        let (count, mut results) = (arrivals.len(), Vec::with_capacity(arrivals.len()));
+        let outcomes = match self.custody.ingest.store_all(Origin::Live, arrivals).await {
+            Ok(outcomes) => outcomes,
+            Err(reason) => return vec![Err(reason.into()); count],
+        };
+        for outcome in outcomes {
+            let sign = async {
+                let shard = outcome?.into_assurable().ok_or(Reason::BadShard)?;
+                Ok((shard.guarantee().report_hash(), self.signer.sign_assurance(&shard).await?))
+            };
+            results.push(sign.await);
+        }
+        results
     }
 
     /// Serves CE 204.
@@ -72,9 +96,12 @@ impl Assurer {
         let bundle_shard_len = commitment.code.bundle_shard_len(commitment.bundle_len);
         let _memory =
             request.reserve_memory(&self.shard_memory, commitment.get_shard_len()).await?;
+        let bundle_shard = request.receive_bytes(bundle_shard_len).await?;
+        let segment_shards_len = commitment.get_segment_shards_len();
+        let segment_shards = request.receive_bytes(segment_shards_len).await?;
         let shard = Shard {
-            bundle_shard: request.receive_bytes(bundle_shard_len).await?,
-            segment_shards: request.receive_bytes(commitment.get_segment_shards_len()).await?,
+            segment_shards: restore_overlap(&bundle_shard, segment_shards, segment_shards_len),
+            bundle_shard,
             justification: request.receive_bytes(MAX_JUSTIFICATION_LEN).await?,
         };
         request.receive_end().await?;
@@ -101,7 +128,8 @@ impl Assurer {
                 hash_early(bundle_shard.clone()),
                 request.receiver.receive(segment_shards_len)
             );
-            let segment_shards = segment_shards?;
+            let segment_shards =
+                restore_overlap(&bundle_shard, segment_shards?, segment_shards_len);
             let justification = request.receiver.receive(MAX_JUSTIFICATION_LEN).await?;
             Ok::<_, RequestError>((Shard { bundle_shard, segment_shards, justification }, hashed))
         };
@@ -145,7 +173,7 @@ impl Assurer {
         }
         let arrivals = (batch.into_iter())
             .map(|(guarantee, shard)| Arrival::from_unverified(guarantee, Some(shard.into())));
-        let outcomes = self.custody.ingest.store_all(Origin::Live, arrivals.collect()).await?;
+        let outcomes = self.store_and_sign(arrivals.collect()).await;
         // A failed commit stores none of them.
         let is_disk_full = |outcome: &Result<_, RequestError>| {
             outcome.as_ref().is_err_and(|error| error.0.reason == Reason::DiskFull)
@@ -153,11 +181,7 @@ impl Assurer {
         if outcomes.iter().any(is_disk_full) {
             return Err(Reason::DiskFull.into());
         }
-        let assurances = outcomes.into_iter().filter_map(|outcome| {
-            let shard = outcome.ok()?.into_assurable()?;
-            Some((shard.guarantee().report_hash(), self.signer.sign_assurance(&shard).ok()?))
-        });
-        Ok(assurances.collect())
+        Ok(outcomes.into_iter().flatten().collect())
     }
 }
 

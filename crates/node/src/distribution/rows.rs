@@ -2,7 +2,9 @@
 
 use std::ops::Range;
 
-use coreguard_protocol::{EpochIndex, Parameters, ValIndex, VerifiedGuarantee, codec::Encode};
+use coreguard_protocol::{
+    ChainView, EpochIndex, Parameters, ValIndex, VerifiedGuarantee, codec::Encode,
+};
 
 use crate::ShardRelay;
 
@@ -10,15 +12,23 @@ use crate::ShardRelay;
 pub const MAX_RELAYED_LEN: usize = 4 << 10;
 /// Smaller networks have too few packages per slot to fill batches.
 const MIN_RELAYED_VALIDATOR_COUNT: ValIndex = 300;
+/// A relay only moves work from its row to itself, and doubles the path. That pays where it saves
+/// the wake-ups of many processes on the same CPUs. See `journal/direct-or-relayed.md`.
+const MIN_RELAYED_VALIDATORS_PER_HOST: usize = 64;
 
 /// Returns whether the shards of `guarantee` go through relays.
 pub fn is_relayed(
-    parameters: &Parameters,
+    chain: &impl ChainView,
     shard_relay: ShardRelay,
     guarantee: &VerifiedGuarantee,
 ) -> bool {
+    let parameters = chain.parameters();
     let is_enabled = match shard_relay {
-        ShardRelay::Auto => parameters.validator_count >= MIN_RELAYED_VALIDATOR_COUNT,
+        ShardRelay::Auto => {
+            let epoch = chain.get_latest_epoch(parameters.get_epoch_index(guarantee.slot()));
+            parameters.validator_count >= MIN_RELAYED_VALIDATOR_COUNT
+                && epoch.validators_per_host() >= MIN_RELAYED_VALIDATORS_PER_HOST
+        }
         ShardRelay::Always => true,
         ShardRelay::Never => false,
     };

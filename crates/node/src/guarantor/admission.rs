@@ -3,14 +3,17 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
+    time::Duration,
 };
 
 use coreguard_protocol::{
-    ChainView, CoreBudget, CoreIndex, Cost, MAX_CLOCK_SKEW, Package, Public, Quota, Reason,
-    Refusal, SEGMENT_LEN, Slot, WorkPackageHash, WorkReport, WorkReportHash,
+    ChainView, CoreBudget, CoreIndex, Cost, MAX_CLOCK_SKEW, Package, Parameters, Public, Quota,
+    Reason, Refusal, SEGMENT_LEN, Slot, WorkPackageHash, WorkReport, WorkReportHash,
     messages::GuaranteeKey,
 };
-use coreguard_refine::{BuilderAuthorizer, Refiner, can_refine, is_report_of};
+use coreguard_refine::{
+    BuilderAuthorizer, Refiner, can_refine, has_overlapping_shards, is_report_of,
+};
 use coreguard_runtime::{Pool, run_blocking};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use tokio::time::{Instant, sleep};
@@ -32,10 +35,18 @@ use crate::{
     custody::Catalog,
     limits::LoadMonitor,
     signer::Signer,
+    timing::PROMPT_PACKAGE_TIME,
 };
 
 /// A moderately loaded lead admits an old package only if no other has arrived for this long.
 const BACKLOG_IDLE_SLOTS: Slot = 2;
+/// The packages in progress that prompt assurers allow. A chain needs them to catch up.
+const MAX_PROMPT_PACKAGE_COUNT: usize = 8;
+/// Several such uploads delay a newer package by less than a long round trip.
+const MAX_BRIEF_UPLOAD_LEN: usize = 2 << 20;
+
+/// A package in progress waits in about this many queues, after which it makes room for the next.
+const QUEUEING_DELAYS_PER_PACKAGE: u32 = 10;
 
 /// Who sent a package.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -129,7 +140,8 @@ impl Admission {
         }
         let quota = assignment.epoch.roster().get_quota(core, authorizer.hash());
         // Each rotation's guarantors would admit one such package, however small the quota.
-        if quota.bytes_per_slot.is_some_and(|limit| get_data_len(&package) > limit.get() as usize) {
+        let quota_len = get_quota_len(self.chain.parameters(), &package);
+        if quota.bytes_per_slot.is_some_and(|limit| quota_len > limit.get() as usize) {
             return Err(Reason::Oversize.into());
         }
         let budget = assignment.get_budget(self.chain.parameters());
@@ -156,7 +168,11 @@ impl Admission {
     /// Charges the outputs in `report`, the result of `job`. It must succeed before that is signed.
     pub fn settle_cost(&self, job: &Job, report: &WorkReport) -> Result<(), Refusal> {
         let budget = job.assignment.get_budget(self.chain.parameters());
-        let cost = budget.get_cost(budget.measure_report(report));
+        let charged_len = budget.measure_report(report);
+        if charged_len > budget.bytes_per_slot as usize {
+            return Err(Reason::Oversize.into());
+        }
+        let cost = budget.get_cost(charged_len);
         let admitted_cost = budget.get_cost(budget.get_charged_len(get_data_len(&job.package), 0));
         if cost > admitted_cost {
             let mut rates = self.get_rates(job.is_repeated).lock();
@@ -213,7 +229,8 @@ impl Admission {
         if is_lead {
             self.check_quorum()?;
         }
-        self.check_capacity(&checked, &claim, jobs)
+        let allocation = self
+            .check_capacity(&checked, &claim, jobs)
             .inspect_err(|&refusal| self.overload.record_refusal(claim.account.0, refusal))?;
         let was_signed = self.signer.has_signed(&checked.package);
         Ok(Job::new(
@@ -224,6 +241,7 @@ impl Admission {
             is_lead,
             was_signed,
             checked.is_repeated,
+            allocation == Allocation::Existing,
         ))
     }
 
@@ -309,17 +327,20 @@ impl Admission {
         }
     }
 
-    /// Only the lead judges the load, so that the three guarantors have the same packages.
+    /// Only a builder's package is refused for the load. A share is not, so that the three guarantors have
+    /// each package that one of them admits.
     fn check_capacity(
         &self,
         checked: &CheckedPackage,
         claim: &Claim,
         jobs: &Jobs,
-    ) -> Result<(), Refusal> {
+    ) -> Result<Allocation, Refusal> {
         let Claim { account, anchor_slot, .. } = *claim;
         let current_slot = self.chain.get_current_slot();
-        let (is_share, data_len) =
-            (checked.origin != Origin::Builder, get_data_len(&checked.package));
+        let (is_share, data_len) = (
+            checked.origin != Origin::Builder,
+            get_quota_len(self.chain.parameters(), &checked.package),
+        );
         let request = BudgetRequest {
             package_hash: claim.package_hash,
             builder: account.1,
@@ -360,7 +381,10 @@ impl Admission {
                 })
                 .collect();
             // The queue orders no transfers, so a backlog would take the link from the newest package.
-            if !arrival.is_recent() && !receiving_jobs.is_empty() {
+            let is_brief = data_len <= MAX_BRIEF_UPLOAD_LEN
+                && receiving_jobs.len() < MAX_PROMPT_PACKAGE_COUNT / 2
+                && self.load.are_assurers_prompt();
+            if !arrival.is_recent() && !receiving_jobs.is_empty() && !is_brief {
                 return Err(Reason::Overloaded.retry_after(self.chain.timing.overload_retry_delay));
             }
             let preceding =
@@ -370,7 +394,7 @@ impl Admission {
         }
         rates.charge(arrival);
         budget.charge(request, allocation);
-        Ok(())
+        Ok(allocation)
     }
 
     /// Returns the budget of the core and rotation of `checked`.
@@ -394,26 +418,37 @@ impl Admission {
     }
 
     /// The queueing delay limits the packages in progress, and old ones the most. Serving a backlog
-    /// first would make every new package late too.
+    /// first would make every new package late too. While packages finish promptly, a few are
+    /// admitted whatever the timers say.
     fn check_load<'a>(
         &self,
         arrival: Arrival,
-        mut jobs: impl Iterator<Item = &'a Arc<Job>>,
+        mut jobs: impl Iterator<Item = &'a Arc<Job>> + Clone,
     ) -> Result<(), Refusal> {
         let timing = &self.chain.timing;
         let is_idle = |job: &Arc<Job>| {
             !job.is_in_progress() && job.get_age() >= timing.slot * BACKLOG_IDLE_SLOTS
         };
+        let ages: Vec<_> =
+            jobs.clone().filter(|job| job.is_in_progress()).map(|job| job.get_age()).collect();
+        let is_prompt = self.load.are_assurers_prompt()
+            && ages.len() < MAX_PROMPT_PACKAGE_COUNT
+            && ages.iter().all(|&age| age < PROMPT_PACKAGE_TIME);
         let is_admitted = match arrival.is_recent() {
-            true => self.load.has_capacity(jobs.filter(|job| job.is_in_progress()).count()),
+            _ if is_prompt => true,
+            true => self.load.has_capacity(ages.len()),
             false => {
                 self.load.has_spare_capacity() || self.load.has_capacity(2) && jobs.all(is_idle)
             }
         };
-        if !is_admitted {
-            return Err(Reason::Overloaded.retry_after(timing.overload_retry_delay));
-        }
-        Ok(())
+        // A chain that waited for a part of the slot would fall behind by more blocks than are then admitted.
+        let retry_delay = match arrival.is_recent() {
+            true => self.load.get_queueing_delay() * QUEUEING_DELAYS_PER_PACKAGE,
+            false => Duration::MAX,
+        };
+        is_admitted
+            .then_some(())
+            .ok_or(Reason::Overloaded.retry_after(retry_delay.min(timing.overload_retry_delay)))
     }
 }
 
@@ -437,6 +472,12 @@ fn find_report_cost(
         Some(guarantee) => budget.get_cost(budget.measure_report(guarantee.report())),
         None => budget.get_max_cost(),
     }
+}
+
+/// Returns the bytes that count against a builder's quota. Exports that repeat the bundle count once.
+pub fn get_quota_len(parameters: &Parameters, package: &Package) -> usize {
+    let has_overlap = has_overlapping_shards(package, parameters.code());
+    if has_overlap { package.max_bundle_len() } else { get_data_len(package) }
 }
 
 /// Returns a bound on the bytes that are erasure-coded for `package`.

@@ -4,7 +4,8 @@ use std::{convert::Infallible, future::pending, sync::Arc};
 
 use coreguard_coding::EncodedPackage;
 use coreguard_protocol::{
-    Reason, Refusal, ReportGuarantee, VerifiedGuarantee, WorkReport, WorkReportHash,
+    Reason, Refusal, ReportGuarantee, VerifiedBundle, VerifiedGuarantee, WorkReport,
+    WorkReportHash,
     hex::to_hex,
     messages::{GroupUpdate, ReportSignature, Stage},
 };
@@ -122,9 +123,20 @@ impl Driver {
     async fn run_stages(&self, job: &Arc<Job>) -> Result<(), RequestError> {
         timeout_at(job.release_deadline, job.wait_until(JobState::is_verified)).await?;
         let bundle = job.update(JobState::begin_computation);
+        tokio::select! {
+            biased;
+            never = self.bundles.serve_share_requests(job, &bundle) => match never {},
+            result = self.process_bundle(job, &bundle) => result,
+        }
+    }
 
+    async fn process_bundle(
+        &self,
+        job: &Arc<Job>,
+        bundle: &VerifiedBundle,
+    ) -> Result<(), RequestError> {
         let reservation = self.scheduler.reserve(job.claim, job.read(JobState::get_group_progress));
-        let mut scatter_task = job.to_scatter_task(&bundle);
+        let mut scatter_task = job.to_scatter_task(bundle);
         let computation = Computation {
             chain: &self.chain,
             refiner: &self.refiner,
@@ -139,7 +151,7 @@ impl Driver {
                 self.overload.record_cancellation(job.core);
                 return Err(refusal.into());
             }
-            computed = computation.compute_report(job, &bundle, &mut scatter_task) => computed?,
+            computed = computation.compute_report(job, bundle, &mut scatter_task) => computed?,
         };
         reservation.finish();
         let shards: Arc<EncodedPackage> = Arc::new(shards);
@@ -166,6 +178,7 @@ impl Driver {
         let signed = self.sign_report(job, report_hash).await?;
 
         let guarantee_and_scatter = async {
+            let signing_instant = Instant::now();
             let guarantee = tokio::select! {
                 biased;
                 guarantee = timeout_at(job.release_deadline, self.form_guarantee(job, report)) => {
@@ -173,7 +186,7 @@ impl Driver {
                 }
                 error = wait_for_eviction() => return Err(error),
                 never = self.distributor.take_over_early(&mut scatter_task, &shards) => match never {},
-                never = self.bundles.repeat_shares(job, &bundle, &self.load) => match never {},
+                never = self.bundles.repeat_shares(job, bundle, &self.load) => match never {},
             };
             reservation.record_guarantee();
             if guarantee.report_hash() != report_hash {
@@ -181,7 +194,10 @@ impl Driver {
                     "both co-guarantors signed a different report",
                 ));
             }
-            Ok(self.distributor.scatter(scatter_task, guarantee, shards).await?)
+            Ok(self
+                .distributor
+                .scatter(scatter_task, guarantee, shards, signing_instant.elapsed())
+                .await?)
         };
         self.group.inform_group_during(job, signed, guarantee_and_scatter).await
     }

@@ -24,11 +24,14 @@ use crate::{
     supervisor::Supervisor,
 };
 
+/// Of members that expect to sign within one such part of a slot, the highest index counts as the last.
+const TIE_MARGINS_PER_SLOT: u32 = 32;
+
 pub struct GroupUpdates {
     chain: Arc<Chain>,
     endpoint: Endpoint,
     supervisor: Supervisor,
-    shard_relay: ShardRelay,
+    pub shard_relay: ShardRelay,
 }
 
 impl GroupUpdates {
@@ -157,7 +160,7 @@ impl GroupUpdates {
                 let (parameters, timing) = (self.chain.parameters(), self.chain.timing);
                 let is_relayed = job.read(|state| {
                     (state.guarantee()).is_some_and(|guarantee| {
-                        is_relayed(parameters, self.shard_relay, guarantee)
+                        is_relayed(&*self.chain, self.shard_relay, guarantee)
                     })
                 });
                 // Relays return their rows over a whole `relay_interval`, so a message for each
@@ -205,6 +208,13 @@ impl GroupUpdates {
                 }
                 GroupUpdate::Computing(remaining_ms) => {
                     let end = Instant::now() + Duration::from_millis(remaining_ms.into());
+                    // Members that start together each see the others end later, by the message's
+                    // delay. None would defer, and they would start the next package together too.
+                    let margin = self.chain.parameters().slot_duration() / TIE_MARGINS_PER_SLOT;
+                    let end = match sender < job.assignment.own_index {
+                        true => end.checked_sub(margin).unwrap_or(end),
+                        false => end + margin,
+                    };
                     job.update(|state| state.handle_expected_end(sender, end));
                 }
                 GroupUpdate::Deferring => job.update(|state| state.handle_deferral(sender)),

@@ -30,6 +30,8 @@ pub struct Job {
     pub claim: Claim,
     /// Whether an earlier group's guarantee of the package was stored at admission.
     pub is_repeated: bool,
+    /// Whether an earlier job of the package has failed in this rotation.
+    pub is_retry: bool,
     pub admission_instant: Instant,
     /// When a signature may no longer leave.
     pub release_deadline: Instant,
@@ -37,11 +39,14 @@ pub struct Job {
     pub deadline: Instant,
     pub assembly: Assembly,
     pub collector: Collector,
+    /// As the latest direct submission names it.
+    pub aggregator: Mutex<Option<ValIndex>>,
     state: watch::Sender<JobState>,
     timeline: Mutex<Timeline>,
 }
 
 impl Job {
+    #[expect(clippy::too_many_arguments, reason = "admission is its only caller")]
     pub fn new(
         chain: &Chain,
         claim: Claim,
@@ -50,6 +55,7 @@ impl Job {
         is_lead: bool,
         was_signed: bool,
         is_repeated: bool,
+        is_retry: bool,
     ) -> Self {
         let Claim { account: (core, _), release_deadline, .. } = claim;
         let timeline = Timeline {
@@ -70,11 +76,13 @@ impl Job {
             assignment,
             claim,
             is_repeated,
+            is_retry,
             admission_instant: Instant::now(),
             release_deadline,
             deadline: release_deadline + chain.timing.scatter_timeout,
             assembly: Assembly::default(),
             collector: Collector::new(chain.parameters()),
+            aggregator: Mutex::default(),
             timeline: Mutex::new(timeline),
         }
     }
@@ -172,6 +180,7 @@ impl Job {
             deadline: self.deadline,
             group_view: self.state.subscribe(),
             collector: &self.collector,
+            aggregator: *self.aggregator.lock(),
             early_pushes: Default::default(),
         }
     }

@@ -59,6 +59,8 @@ pub struct Reception {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum ShareState {
+    /// The builder's own copy has not reached the receiver.
+    Requested,
     Active,
     /// The receiver cannot read CE 244, and may sign once it gets the whole bundle by CE 134.
     Incompatible,
@@ -147,6 +149,18 @@ impl JobState {
         if !self.signatures.contains_key(&receiver) {
             self.shares.insert(receiver, share);
         }
+    }
+
+    /// Only the first request for `receiver` counts, since anyone can make one.
+    pub fn request_share(&mut self, receiver: ValIndex) {
+        if !self.shares.contains_key(&receiver) {
+            self.handle_share(receiver, ShareState::Requested);
+        }
+    }
+
+    pub fn find_requested_share(&self) -> Option<ValIndex> {
+        let mut shares = self.shares.iter();
+        shares.find(|(_, share)| **share == ShareState::Requested).map(|(&receiver, _)| receiver)
     }
 
     /// Forgets the shares of an earlier upload, whose failures say nothing about a new one.

@@ -47,7 +47,7 @@ use self::{
     handle::Job,
     overload::OverloadCounters,
     scheduler::Scheduler,
-    status::report_status,
+    status::{Assembler, report_status},
     table::JobTable,
 };
 use crate::{
@@ -133,7 +133,7 @@ impl Guarantor {
         let package_hash = request.receive_last(MAX_SMALL_MESSAGE_LEN).await?;
         let job = self.jobs.find_job(package_hash, |_| true).await.ok_or(Reason::NotFound)?;
         request.sender.set_class(TrafficClass::Critical);
-        report_status(&self.chain, &job, &mut request.sender).await
+        report_status(&self.chain, &job, &mut request.sender, Assembler::Guarantor).await
     }
 
     /// Serves CE 203.

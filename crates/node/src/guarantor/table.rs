@@ -13,7 +13,12 @@ use tokio::{
     time::{Instant, timeout},
 };
 
-use super::{admission::get_data_len, handle::Job, job::JobState, scheduler::AccountKey};
+use super::{
+    admission::{get_data_len, get_quota_len},
+    handle::Job,
+    job::JobState,
+    scheduler::AccountKey,
+};
 use crate::{Timeline, timing::JOB_ARRIVAL_TIMEOUT};
 
 /// Jobs by package and guarantee slot. The admission rate and their deadlines bound their number.
@@ -137,7 +142,7 @@ impl JobTable {
             total.core_bytes += charged_len as u64;
             if job.claim.account == account {
                 total.builder_package_count += 1;
-                total.builder_bytes += data_len as u64;
+                total.builder_bytes += get_quota_len(parameters, &job.package) as u64;
             }
         }
         total

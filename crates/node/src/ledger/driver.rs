@@ -8,8 +8,9 @@ use std::{
 
 use bytes::Bytes;
 use coreguard_ledger::{
-    BlockError, Effects, FinalBlock, Host, MAX_REQUEST_LEN, Message, Recipient, Record, Replica,
-    Request, Snapshot, State, Update, VoterSecret,
+    AuthorityUpdate, BlockError, CertifiedBlock, Effects, FinalBlock, Header, Host,
+    MAX_REQUEST_LEN, Message, Recipient, Record, Replica, Request, State, Update, VoterLock,
+    VoterSecret,
 };
 use coreguard_network::{PeerDetails, TrafficClass};
 use coreguard_protocol::{ChainView, Public, Validator, codec, messages::kind};
@@ -18,6 +19,7 @@ use coreguard_runtime::{Pool, run_blocking, run_durable_write};
 use coreguard_store::CheckpointLog;
 use futures::{StreamExt, stream::FuturesUnordered};
 use rand::Rng;
+use rand_chacha::ChaCha8Rng;
 use tokio::{
     sync::{mpsc, oneshot},
     time::{sleep, timeout},
@@ -30,6 +32,10 @@ const LOG_NAME: &str = "ledger";
 /// A peer that is further behind gets a snapshot, which at full load has the size of 130 blocks.
 const RECENT_BLOCK_COUNT: usize = 32;
 const MAX_COMMANDS_PER_STEP: usize = 2_048;
+/// All validators append the same blocks, so their checkpoints become due together. Each defers its
+/// own by up to this many appends, or 21 blocks, so that they neither all vote late nor stall a disk
+/// that they share.
+const MAX_DEFERRED_APPEND_COUNT: u32 = 64;
 const OPEN_RETRY_DELAY: Duration = Duration::from_secs(5);
 
 /// A request of CE 226 without a reply.
@@ -45,7 +51,9 @@ pub enum Command {
     /// An encoded [`Request::Deliver`] from a validator. The sender is dropped once it is handled.
     Deliver(Public, Bytes, oneshot::Sender<()>),
     Import(Update, oneshot::Sender<Result<(), BlockError>>),
-    CreateSnapshot(oneshot::Sender<Option<Snapshot>>),
+    CreateSnapshot(oneshot::Sender<Option<Update>>),
+    GetLock(oneshot::Sender<VoterLock>),
+    PrepareAuthorityUpdate(Vec<Arc<CertifiedBlock>>, oneshot::Sender<Option<AuthorityUpdate>>),
     /// Something that the replica reads has changed.
     Wake,
 }
@@ -57,6 +65,9 @@ pub struct Driver {
     events: Arc<EventStore>,
     /// Whether the log may lack a record, as after a failed write.
     is_log_behind: bool,
+    /// The appends that may still precede a checkpoint that is due.
+    deferred_append_count: u32,
+    rng: ChaCha8Rng,
 }
 
 impl Driver {
@@ -113,9 +124,14 @@ impl Driver {
         let uses_bls_key = chain.ledger_probe.as_ref().is_none_or(|probe| probe.uses_bls_key());
         let replica =
             Replica::new(network, secret, uses_bls_key, random_seed, chain.ledger.clone(), records);
+        // Such a log is of a ledger with other rules, whose events must not count.
+        if !items.is_empty() && ledger.read_state(|_| ()).is_none() {
+            events.discard_events();
+        }
         // Only one call succeeds.
         let _ = ledger.events.set(events.clone());
-        Ok(Self { ledger, replica, is_log_behind, log, events })
+        let rng = chain.create_rng("ledger checkpoints");
+        Ok(Self { ledger, replica, is_log_behind, log, events, deferred_append_count: 0, rng })
     }
 
     /// Returns the effects, and the monotonic time of the next step.
@@ -125,6 +141,14 @@ impl Driver {
         let effects = self.replica.take_effects();
         // A checkpoint discards the blocks, and so must already find their events.
         self.store_events(&effects.blocks);
+        if effects.needs_checkpoint {
+            self.ledger.gap_signal.notify_one();
+        }
+        for FinalBlock { block, .. } in &effects.blocks {
+            // After a gap or a contradiction, the chain fetches the records from peers.
+            let _ =
+                self.ledger.handles.peers.chain.schedule.extend(block.block.body.records.clone());
+        }
         (effects, next_time)
     }
 
@@ -143,6 +167,11 @@ impl Driver {
     fn publish_effects(&self, Effects { mut messages, sync_peers, blocks, .. }: Effects) {
         let ledger = &self.ledger;
         ledger.round.store(self.replica.get_round(), Ordering::Relaxed);
+        if ledger.has_unpublished_head()
+            && let Some(head) = self.replica.get_certified_header()
+        {
+            ledger.publish_head(head);
+        }
         if self.is_log_behind {
             messages.retain(|(_, envelope)| matches!(envelope.message, Message::Status(_)));
         } else if *ledger.durable_position.borrow() != self.replica.get_position() {
@@ -159,6 +188,11 @@ impl Driver {
                 probe.observe_block(&block);
             }
             let mut recent_blocks = ledger.recent_blocks.lock();
+            // Only an `AuthorityUpdate` proves such a block.
+            if block.block.is_authority_block() {
+                recent_blocks.clear();
+                continue;
+            }
             let parent_hash = block.block.block.header.parent_hash;
             if recent_blocks
                 .back()
@@ -186,12 +220,23 @@ impl Driver {
                 }
             }
             Command::Import(update, reply) => _ = reply.send(self.import_update(update)),
-            Command::CreateSnapshot(reply) => _ = reply.send(self.replica.create_snapshot()),
+            Command::CreateSnapshot(reply) => _ = reply.send(self.replica.create_state_update()),
+            Command::GetLock(reply) => _ = reply.send(self.replica.get_lock()),
+            Command::PrepareAuthorityUpdate(blocks, reply) => {
+                _ = reply.send(self.replica.prepare_authority_update(blocks));
+            }
             Command::Wake => {}
         }
     }
 
     fn import_update(&mut self, update: Update) -> Result<(), BlockError> {
+        // A state needs the final records. One of another branch could otherwise change them.
+        let get_roster = |header: &Header| {
+            let schedule = &self.ledger.handles.peers.chain.schedule;
+            let epoch =
+                schedule.get_epoch(header.voter_epoch).filter(|_| header.has_records_of(schedule));
+            Ok(epoch.ok_or(BlockError::UnknownVoters)?.roster().clone())
+        };
         match update {
             Update::Blocks(blocks) => {
                 // The rounds may have advanced the head since the request.
@@ -201,22 +246,29 @@ impl Driver {
                 later.try_for_each(|block| self.replica.import_block(block))
             }
             Update::Snapshot(snapshot) => {
-                let epoch = self.ledger.handles.peers.chain.get_epoch(snapshot.header.voter_epoch);
-                let roster = epoch.ok_or(BlockError::UnknownVoters)?.roster().clone();
+                let roster = get_roster(&snapshot.header)?;
                 self.replica.import_snapshot(*snapshot, roster)
+            }
+            Update::Authority(update) => {
+                let roster = get_roster(&update.snapshot.header)?;
+                self.replica.import_authority_update(update, roster)
             }
         }
     }
 
     fn write_log(&mut self, Effects { records, needs_checkpoint, .. }: &Effects) {
         let encode = |records: &[Record]| Vec::from_iter(records.iter().map(codec::encode));
+        let is_checkpoint_due = self.log.needs_checkpoint();
+        // On a full disk, an append fails once it exceeds the log's reserve.
         let is_appended = !needs_checkpoint
             && !self.is_log_behind
-            && !self.log.needs_checkpoint()
+            && (!is_checkpoint_due || self.deferred_append_count > 0)
             && self.log.append(&encode(records)).is_ok();
         let result = if is_appended {
+            self.deferred_append_count -= u32::from(is_checkpoint_due);
             Ok(())
         } else {
+            self.deferred_append_count = self.rng.random_range(0..=MAX_DEFERRED_APPEND_COUNT);
             let mut items = encode(&self.replica.create_checkpoint());
             items.push(codec::encode(&Record::Events(self.events.list_buffered())));
             // On a full disk, voting takes precedence over events that peers can supply.

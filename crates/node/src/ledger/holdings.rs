@@ -28,7 +28,13 @@ impl Ledger {
         // Until the scan, the holdings neither seal nor deny.
         let mut is_loss_known = false;
         let mut registered = (0, BTreeSet::new());
+        let mut last_index = None;
         loop {
+            if let Some(index) = chain.get_own_index()
+                && last_index.replace(index).is_some_and(|last| last != index)
+            {
+                self.get_view().holdings.lock().forget_shards();
+            }
             let predecessor = self.find_predecessor();
             if let Some(predecessor) = &predecessor {
                 let term_start = predecessor.as_ref().map_or(0, |tenure| tenure.end_slot);
@@ -52,7 +58,7 @@ impl Ledger {
 
     /// Returns the previous holder of the index in this key's latest term, or `Some(None)` if no retained
     /// slot has one. Returns `None` if the key has no term up to the next epoch.
-    fn find_predecessor(&self) -> Option<Option<Tenure>> {
+    pub(super) fn find_predecessor(&self) -> Option<Option<Tenure>> {
         let chain = &*self.handles.peers.chain;
         let parameters = chain.parameters();
         let (head_slot, retained_start) =
@@ -76,14 +82,22 @@ impl Ledger {
         )
     }
 
+    /// Returns whether `predecessor` is lost or released, so that nothing waits for it.
+    pub(super) fn is_dispensable(&self, predecessor: &Tenure) -> bool {
+        self.handles.settings.lost_predecessor == Some(predecessor.holder.ed25519)
+            || self.handles.custody.is_released(predecessor)
+    }
+
     async fn load_loss(&self) -> Result<(), RequestError> {
         let (chain, catalog) = (&self.handles.peers.chain, self.handles.custody.catalog.clone());
         // A guarantor's clock, and so an anchor, can be ahead of the network's time.
         let anchor_end = (chain.agreement.get_irreversible_time())
             .map(|time| chain.parameters().get_slot(time + 2 * MAX_CLOCK_SKEW) + 2);
-        let lost_end = run_blocking(Pool::Background, move || catalog.load_lost_end(anchor_end));
-        let lost_end = lost_end.await?;
-        self.get_view().holdings.lock().add_loss(lost_end);
+        let load = move || (catalog.load_lost_end(anchor_end), catalog.load_deleted_end());
+        let (lost_end, deleted_end) = run_blocking(Pool::Background, load).await;
+        let mut holdings = self.get_view().holdings.lock();
+        holdings.add_loss(lost_end?);
+        holdings.set_deleted_end(deleted_end);
         Ok(())
     }
 
@@ -123,6 +137,9 @@ impl Ledger {
                 matches!(status, Some(Status::Unregistered | Status::Pending))
             };
             let mut page = this.handles.custody.catalog.list_entries(start_slot)?;
+            if let Some(probe) = &this.handles.peers.chain.ledger_probe {
+                page.held.iter().for_each(|&entry| probe.observe_shard(entry));
+            }
             page.held.retain(is_undecided);
             page.doubtful.retain(is_undecided);
             page.unreadable.retain(|report| {
@@ -154,8 +171,7 @@ impl Ledger {
     async fn fetch_inherited(&self, predecessor: &Tenure) -> Result<Inherited, RequestError> {
         let (holder, term_start) = (&predecessor.holder, predecessor.end_slot);
         // Without its predecessor's entries, this index counts as a lost disk.
-        let is_dispensable = self.handles.settings.lost_predecessor == Some(holder.ed25519)
-            || self.handles.custody.is_released(predecessor);
+        let is_dispensable = self.is_dispensable(predecessor);
         let is_due = self.read_state(|state| state.get_settled_end() >= term_start) == Some(true);
         let entries = match is_due {
             true => {

@@ -2,18 +2,26 @@
 //!
 //! | Module | Duty |
 //! |---|---|
+//! | `assurance` | Decides which stored shards may be assured or confirmed |
 //! | `driver` | The one task that owns the replica: feeds it, logs its records and sends its messages |
 //! | `host` | What the replica reads from the clock, the schedule and the store |
 //! | `server` | Serves CE 226 |
+//! | `reads` | Serves the head and proofs of events to any client |
 //! | `replies` | Builds its blocks, snapshots and inherited entries |
 //! | `sync` | Confirms the head after a start, and fetches blocks and snapshots |
+//! | `authority` | Takes the blocks with which the authority ends a permanent halt |
+//! | `forks` | Reports a conflicting block |
 //! | `events` | Stores the events, and fetches the missing ones |
 //! | `holdings` | Finds the shards that the store had before the start, and those of a predecessor |
 
+mod assurance;
+mod authority;
 mod driver;
 mod events;
+mod forks;
 mod holdings;
 mod host;
+mod reads;
 mod replies;
 mod server;
 mod sync;
@@ -27,12 +35,12 @@ use std::{
 };
 
 use coreguard_ledger::{
-    CertifiedBlock, Header, MAX_REPLY_LEN, MAX_REQUEST_LEN, Position, Request, Round, State, View,
-    VoterSecret,
+    CertifiedBlock, Header, Height, MAX_REPLY_LEN, MAX_REQUEST_LEN, Position, Request, Round,
+    State, View, VoterSecret,
 };
 use coreguard_network::{PeerDetails, TrafficClass};
 use coreguard_protocol::{
-    Public,
+    Hash, Public,
     codec::{self, Decode, Encode},
     messages::kind,
 };
@@ -84,6 +92,8 @@ pub struct LedgerStatus {
     pub pending_count: usize,
     /// The events that were still to be fetched from peers at the last count, about a slot ago.
     pub missing_event_count: u64,
+    /// The height at which a quorum has last been seen to sign another block, since the start.
+    pub conflict_height: Option<Height>,
 }
 
 /// What the ledger uses of the rest of the validator.
@@ -108,6 +118,8 @@ pub struct Ledger {
     round: AtomicU32,
     /// The validators of the retained slots. One that has left the mesh needs a head before it stops.
     retained_keys: Mutex<BTreeSet<Public>>,
+    /// Zero until a conflict is seen.
+    conflict_height: AtomicU64,
     /// The validators that have claimed a later head, and what wakes the tasks that fetch it.
     sync_peers: Mutex<BTreeSet<Public>>,
     sync_signal: Notify,
@@ -120,9 +132,14 @@ pub struct Ledger {
     /// Set once the driver has opened its files.
     events: SetOnce<Arc<EventStore>>,
     flush_signal: Notify,
+    /// A snapshot has left a gap in the events.
+    gap_signal: Notify,
     missing_event_count: AtomicU64,
     /// Events are read for one peer at a time.
     event_replies: Semaphore,
+    /// As `queries`, for events, whose replies are sent at the lowest priority.
+    event_queries: PeerTurns,
+    reads: reads::Reads,
 }
 
 impl Ledger {
@@ -136,6 +153,7 @@ impl Ledger {
             durable_position: watch::Sender::default(),
             round: AtomicU32::default(),
             retained_keys: Mutex::default(),
+            conflict_height: AtomicU64::default(),
             sync_peers: Mutex::default(),
             sync_signal: Notify::new(),
             deliveries: PeerTurns::default(),
@@ -143,22 +161,38 @@ impl Ledger {
             large_replies: Semaphore::new(1),
             events: SetOnce::new(),
             flush_signal: Notify::new(),
+            gap_signal: Notify::new(),
             missing_event_count: AtomicU64::default(),
             event_replies: Semaphore::new(1),
+            event_queries: PeerTurns::default(),
+            reads: reads::Reads::default(),
         });
         let supervisor = &this.handles.supervisor;
         supervisor.spawn_service("ledger", Driver::run(this.clone(), secret, receiver));
         supervisor.spawn_service("ledger sync", this.clone().synchronize());
         supervisor.spawn_service("ledger holdings", this.clone().maintain_holdings());
         supervisor.spawn_service("ledger events", this.clone().maintain_events());
+        supervisor.spawn_service("ledger forks", this.clone().watch_for_forks());
+        supervisor.spawn_service("ledger offers", this.clone().follow_offers());
         this
     }
 
+    /// Lets a leader propose an offered schedule record at once.
+    async fn follow_offers(self: Arc<Self>) {
+        let mut offers = self.handles.peers.chain.offers.subscribe();
+        while offers.changed().await.is_ok() {
+            // The channel closes only at shutdown.
+            let _ = self.commands.send(Command::Wake);
+        }
+    }
+
     pub fn get_status(&self) -> LedgerStatus {
-        let is_head_confirmed = self.get_view().holdings.lock().is_head_confirmed();
+        let is_head_confirmed = self.is_head_confirmed();
         let status = self.read_state(|state| LedgerStatus {
             head: Some(*state.header()).filter(|header| header.height > 0),
             round: self.round.load(Ordering::Relaxed),
+            conflict_height: Some(self.conflict_height.load(Ordering::Relaxed))
+                .filter(|&height| height > 0),
             is_head_confirmed,
             entry_count: state.count_entries(),
             pending_count: state.count_pending_entries(),
@@ -177,6 +211,11 @@ impl Ledger {
 
     fn get_position(&self) -> Position {
         self.read_state(|state| state.header().get_position()).unwrap_or_default()
+    }
+
+    /// Returns the position and the hash of the head.
+    fn get_head_id(&self) -> (Position, Hash) {
+        self.read_state(|state| (state.header().get_position(), state.hash())).unwrap_or_default()
     }
 
     /// Returns the address of a voter, or of a validator of an adjacent epoch.

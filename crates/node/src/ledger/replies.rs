@@ -39,7 +39,7 @@ impl Ledger {
         }
         let update = if blocks.is_empty() {
             let snapshot = self.run_command(Command::CreateSnapshot).await?;
-            Update::Snapshot(snapshot.ok_or(Reason::NotSynced)?.into())
+            snapshot.ok_or(Reason::NotSynced)?
         } else {
             Update::Blocks(blocks)
         };

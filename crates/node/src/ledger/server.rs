@@ -16,22 +16,41 @@ use crate::{
 };
 
 impl Ledger {
-    /// Only validators are served. After a halt, the voters may be older than those of the mesh.
+    /// A client may only read. After a halt, the voters may be older than the validators of the mesh.
     pub async fn handle_request(self: &Arc<Self>, stream: &mut Stream) -> Result<(), RequestError> {
         let peer = stream.peer;
-        if !stream.is_validator
+        let is_client = !stream.is_validator
             && !self.retained_keys.lock().contains(&peer.0)
-            && self.find_peer(&peer.0).is_none()
-        {
-            return Err(Reason::Forbidden.into());
-        }
+            && self.find_peer(&peer.0).is_none();
         stream.sender.set_class(TrafficClass::Reads);
         let mut call = Call::<Query>::new(stream);
-        let request = call.receive_limited(MAX_REQUEST_LEN).await?;
+        if peer.0 == self.handles.peers.chain.schedule.get_authority() && is_client {
+            let request = call.receive_limited(MAX_REQUEST_LEN).await?;
+            return call.reply(&self.answer_authority(peer, request).await?).await;
+        }
+        let max_len = if is_client { MAX_SMALL_MESSAGE_LEN } else { MAX_REQUEST_LEN };
+        let request = call.receive_limited(max_len).await?;
         // Only a message of the rounds is long, and the driver decodes that.
         let decoded = (request.len() <= MAX_SMALL_MESSAGE_LEN).then(|| codec::decode(&request));
         // The driver may be blocked on its disk, and a request that waits keeps a stream of its peer.
         match decoded.transpose()? {
+            Some(Request::Read(read)) => {
+                let cancellation = call.request.sender.watch_cancellation();
+                // The client notices a dead validator, so a long poll needs no pings from this side.
+                call.request.sender.set_dormant(true);
+                let reply = tokio::select! {
+                    biased;
+                    reply = self.encode_read(peer, read) => reply,
+                    () = cancellation => return Ok(()),
+                };
+                call.request.sender.set_dormant(false);
+                call.reply(&reply?).await
+            }
+            // A replaced validator that restarts must confirm its head, for its successor to inherit.
+            Some(Request::GetHead) => call.reply(&codec::encode(&self.get_position())).await,
+            Some(Request::GetHeadHash) => call.reply(&codec::encode(&self.get_head_id())).await,
+            _ if is_client => Err(Reason::Forbidden.into()),
+            Some(Request::GetLock | Request::Recover(_)) => Err(Reason::Forbidden.into()),
             Some(Request::Deliver(_)) | None => {
                 let deliver =
                     async || self.run_command(|done| Command::Deliver(peer.0, request, done)).await;
@@ -40,9 +59,17 @@ impl Ledger {
                 call.finish();
                 Ok(())
             }
-            Some(Request::GetHead) => call.reply(&codec::encode(&self.get_position())).await,
             Some(Request::GetUpdate(position, hash)) => {
-                self.serve_query(call, self.encode_update(position, hash)).await
+                let reply = async {
+                    // The peer leaves its branch once it has the reply.
+                    if self.has_other_block(position.height, &hash)
+                        && let Some(peer) = self.find_peer(&peer.0)
+                    {
+                        self.check_peer_head(&peer).await;
+                    }
+                    self.encode_update(position, hash).await
+                };
+                self.serve_query(call, reply).await
             }
             Some(Request::GetInherited(term_start)) => {
                 let reply = self.encode_inherited(peer.0, term_start);
@@ -53,7 +80,8 @@ impl Ledger {
             }
             Some(Request::GetEvents(queries)) => {
                 call.request.sender.set_class(TrafficClass::Background);
-                self.serve_query(call, self.encode_events(queries)).await
+                let send_reply = async || call.reply(&self.encode_events(queries).await?).await;
+                self.event_queries.run_or_refuse(peer, PEER_REQUEST_TIMEOUT, send_reply).await?
             }
         }
     }

@@ -4,10 +4,12 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use coreguard_ledger::{MAX_REPLY_LEN, Position, Request, Update};
 use coreguard_network::PeerDetails;
-use coreguard_protocol::{ChainView, Public, Reason, Validator, messages::MAX_SMALL_MESSAGE_LEN};
+use coreguard_protocol::{
+    ChainView, Public, Reason, Slot, Tenure, Validator, messages::MAX_SMALL_MESSAGE_LEN,
+};
 use futures::{StreamExt, future::join4, stream};
 use rand::seq::{IteratorRandom, SliceRandom};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{Command, Ledger};
 use crate::request::RequestError;
@@ -19,6 +21,7 @@ const CONCURRENT_POLL_COUNT: usize = 32;
 /// How long a start waits for a head that fewer than a third claim. It matters only if more disks are
 /// lost than the ledger tolerates, and faulty validators can always cause it.
 const MINORITY_WAIT: Duration = Duration::from_secs(2);
+const PREDECESSOR_WARNING_INTERVAL: Duration = Duration::from_secs(30);
 
 impl Ledger {
     pub(super) async fn synchronize(self: Arc<Self>) {
@@ -76,10 +79,15 @@ impl Ledger {
     }
 
     async fn fetch_update(&self, peer: &PeerDetails) -> Result<(), RequestError> {
-        let head = self.read_state(|state| (state.header().get_position(), state.hash()));
-        let (position, hash) = head.unwrap_or_default();
+        let (position, hash) = self.get_head_id();
         let update: Update =
             self.query_peer(peer, &Request::GetUpdate(position, hash), MAX_REPLY_LEN).await?;
+        if let Update::Snapshot(snapshot) = &update {
+            self.handles.peers.chain.note_claim(peer, snapshot.header.schedule_end_epoch);
+        }
+        if let Update::Authority(update) = &update {
+            self.confirm_halt(update).await?;
+        }
         self.run_command(|reply| Command::Import(update, reply)).await?.map_err(|error| {
             tracing::debug!(peer = %peer.id, %error, "a peer sent an invalid block or snapshot");
             Reason::Malformed.into()
@@ -92,9 +100,16 @@ impl Ledger {
         let (chain, endpoint) = (&self.handles.peers.chain, &self.handles.peers.endpoint);
         let (parameters, mut rng) = (chain.parameters(), chain.create_rng("ledger poll"));
         let (mut claims, mut deadline) = (BTreeMap::<Public, Position>::new(), None);
+        let mut warning_time = Instant::now() + PREDECESSOR_WARNING_INTERVAL;
+        let mut claims_epoch_index = None;
         loop {
             let slot = parameters.get_slot(chain.agreement.wait_for_steady_time().await);
-            let epoch = chain.get_latest_epoch(parameters.get_epoch_index(slot));
+            let epoch_index = parameters.get_epoch_index(slot);
+            let epoch = chain.get_latest_epoch(epoch_index);
+            // A term begins with an epoch, and `set_start_slot` requires claims from after its start.
+            if claims_epoch_index.replace(epoch_index) != Some(epoch_index) {
+                claims.clear();
+            }
             claims.insert(chain.own_key, Position::default());
             claims.retain(|key, _| epoch.find_validator(key).is_some());
             let count_reached = |claims: &BTreeMap<_, Position>| {
@@ -118,9 +133,11 @@ impl Ledger {
             drop(replies);
 
             let reached_count = count_reached(&claims);
-            if reached_count >= parameters.quorum() {
+            let has_quorum = reached_count >= parameters.quorum();
+            if has_quorum && self.check_predecessor_head(slot).await {
                 let deadline = *deadline.get_or_insert(Instant::now() + MINORITY_WAIT);
                 let mut holdings = self.get_view().holdings.lock();
+                holdings.set_start_slot(slot);
                 if (reached_count == claims.len() || Instant::now() >= deadline)
                     && self.read_state(|state| holdings.confirm_head(state)).is_some()
                 {
@@ -128,18 +145,56 @@ impl Ledger {
                     let _ = self.commands.send(Command::Wake);
                     return;
                 }
+            } else if has_quorum
+                && Instant::now() >= warning_time
+                && self.find_predecessor().flatten().is_some()
+            {
+                tracing::warn!(
+                    "waiting for the ledger's head of this validator's predecessor; if that is lost, set \
+                     lost_predecessor"
+                );
+                warning_time = Instant::now() + PREDECESSOR_WARNING_INTERVAL;
             }
             let position = self.get_position();
             let ahead = Vec::from_iter(
                 claims.iter().filter(|(_, claim)| **claim > position).map(|(key, _)| *key),
             );
-            // A peer can lose the head that it has claimed, so it is asked again.
-            claims.retain(|_, claim| *claim <= position);
-            if !ahead.is_empty() {
+            // A peer can lose the head that it has claimed, so one at a time is asked again.
+            if let Some(key) = ahead.iter().choose(&mut rng) {
+                claims.remove(key);
                 self.request_sync(ahead);
             }
             sleep(POLL_RETRY_DELAY).await;
         }
+    }
+
+    /// Returns false while this validator has no block, and its predecessor may have one. A quorum of
+    /// successors on empty disks would otherwise start a second ledger, without the retained packages.
+    async fn check_predecessor_head(&self, slot: Slot) -> bool {
+        if self.get_position().height > 0 {
+            return true;
+        }
+        let (chain, catalog) = (&self.handles.peers.chain, &self.handles.custody.catalog);
+        // A successor with shards of that term has taken them over, in an earlier release.
+        let is_awaited = |predecessor: &Tenure| {
+            let settled_end = chain.parameters().get_settled_anchor_end(predecessor.end_slot);
+            // Without a block, retention ends where an earlier release has counted it.
+            (chain.get_retained_start() + 1..=slot).contains(&predecessor.end_slot)
+                && !self.is_dispensable(predecessor)
+                && catalog.get_first_stored_anchor().is_none_or(|anchor| anchor >= settled_end)
+        };
+        let Some(predecessor) = self.find_predecessor().flatten().filter(is_awaited) else {
+            return self.read_state(|_| ()).is_some();
+        };
+        let peer = predecessor.holder.to_peer();
+        // Other validators may supply a block meanwhile.
+        let claim = timeout(MINORITY_WAIT, self.poll_head(peer.clone())).await.ok().flatten();
+        if claim.is_some_and(|(_, position)| position.height > 0)
+            && let Err(error) = self.fetch_update(&peer).await
+        {
+            tracing::debug!(%error, "cannot fetch the predecessor's head");
+        }
+        claim.is_some_and(|(_, position)| position <= self.get_position())
     }
 
     /// A validator of release 0.3.0 has no head.

@@ -4,7 +4,7 @@ mod eviction;
 mod load;
 mod memory;
 mod per_peer;
-mod relay_delay;
+mod reply_delay;
 mod retry;
 mod turns;
 

@@ -5,7 +5,7 @@ use coreguard_protocol::{
     codec::Encode,
     messages::{
         GuaranteeKey, GuaranteeLookup, ListRequest, ListResponse, MAX_EXPIRED_KEYS,
-        MAX_GUARANTEE_KEYS, MAX_GUARANTEES_PER_KEY, PackageRequest, ShardRequest,
+        MAX_GUARANTEE_KEYS, PackageRequest, ShardRequest,
     },
 };
 use coreguard_request::methods::{
@@ -74,9 +74,9 @@ impl Reads {
             // Both precede the lookup, during which a report may be admitted.
             let is_synced = read.is_synced()
                 && (read.call.request.is_validator
-                    || !self.custody.seals.has_unclosed_predecessor_slots(&(0..Slot::MAX)));
+                    || !self.custody.may_lack_predecessor_reports(0..Slot::MAX));
             let batch = Vec::from_iter(
-                batch.map(|key| (key, is_synced && !self.custody.seals.is_unsure_of(key))),
+                batch.map(|key| (key, is_synced && !self.custody.candidates.has_key(key))),
             );
             let custody = self.custody.clone();
             let lookups = read.run_job(move |_| look_up_keys(&custody, batch)).await?;
@@ -87,7 +87,7 @@ impl Reads {
         Ok(())
     }
 
-    /// Serves CE 225.
+    /// Serves CE 225. Readers find data by it, also without a quorum, so it names every stored shard.
     pub async fn serve_survey(&self, mut call: Call<'_, SurveyKey>) -> Result<(), RequestError> {
         let survey = call.receive().await?;
         let read = self.start_read(call);
@@ -104,11 +104,11 @@ impl Reads {
         if keys.len() > MAX_EXPIRED_KEYS {
             return Err(Reason::Oversize.into());
         }
-        // The reader's clock may already be in the next slot.
-        let slot = self.chain.get_current_slot().saturating_add(1);
-        let (end, read) =
-            (self.chain.parameters().get_oldest_retained_anchor(slot), self.start_read(call));
-        let roots = read.run_job(move |catalog| catalog.find_expired_roots(&keys, end)).await?;
+        let (read, custody, ledger) =
+            (self.start_read(call), self.custody.clone(), self.ledger.clone());
+        let find_roots = move |key| custody.find_expired_roots(&ledger, key);
+        let roots: Vec<_> =
+            read.run_job(move |_| keys.into_iter().map(find_roots).collect()).await?;
         read.reply(&roots).await
     }
 
@@ -133,9 +133,8 @@ impl Reads {
         for batch in packages.chunks(LOOKUPS_PER_JOB) {
             let (batch, chain) = (batch.to_vec(), self.chain.clone());
             let job = read.run_job(move |catalog| {
-                // The next slot may start during this job.
-                let slot = chain.get_current_slot().saturating_add(1);
-                let oldest_retained = chain.parameters().get_oldest_retained_anchor(slot);
+                // The head may advance during this job.
+                let oldest_retained = chain.get_retained_start().saturating_add(1);
                 catalog.check_repeated_hashes(&batch, oldest_retained)
             });
             flags.extend(job.await?);
@@ -146,7 +145,11 @@ impl Reads {
     /// Serves CE 208.
     pub async fn serve_list(&self, mut call: Call<'_, ListGuarantees>) -> Result<(), RequestError> {
         let list_request = call.receive().await?;
-        let is_synced = self.check_list_request(list_request, call.request.is_validator)?;
+        let is_synced = self.check_list_request(list_request)?
+            && (call.request.is_validator
+                || !self
+                    .custody
+                    .may_lack_predecessor_reports(list_request.first_slot..list_request.end_slot));
         let read = self.start_read(call);
         let entries = read.run_job(move |catalog| catalog.list(list_request)).await?;
         read.reply(&ListResponse { is_synced, entries }).await
@@ -154,23 +157,14 @@ impl Reads {
 
     /// Returns whether the range of `request` is synced. Call it first: a range that becomes synced
     /// during the listing must not be reported as synced.
-    fn check_list_request(&self, request: ListRequest, is_validator: bool) -> Result<bool, Reason> {
+    fn check_list_request(&self, request: ListRequest) -> Result<bool, Reason> {
         let anchors = request.first_slot..request.end_slot;
         let max_slot_count = ListRequest::get_max_core_slots(self.chain.parameters());
         if request.core.is_some() && anchors.len() > max_slot_count as usize {
             return Err(Reason::Oversize);
         }
         let (progress, slot) = (&self.custody.progress, self.chain.get_current_slot());
-        // A round publishes its unsure reports before its progress, so that is read first.
-        let compared_start = progress.get_compared_start(slot).filter(|_| !is_validator);
-        // Without a quorum, a further compared slot expires undecided in every slot.
-        let uncompared = anchors.start..anchors.end.min(compared_start.unwrap_or(Slot::MAX));
-        Ok((compared_start.is_some() || progress.is_synced(anchors.clone(), slot))
-            && (is_validator || !self.custody.seals.has_unclosed_predecessor_slots(&anchors))
-            && (is_validator || !self.custody.has_unanswered_slots(&uncompared))
-            && !self.custody.seals.has_unsure(anchors)
-            && self.custody.seals.knows_history()
-            && self.custody.catalog.check_index().is_ok())
+        Ok(progress.is_synced(anchors, slot) && self.custody.catalog.check_index().is_ok())
     }
 }
 
@@ -183,8 +177,6 @@ fn look_up_keys(
     let (catalog, mut lookups, mut batch_len) = (&custody.catalog, Vec::new(), 0);
     for (key, is_synced) in keys {
         let mut guarantees = catalog.find_guarantees(key)?;
-        // A full page may omit an older, valid guarantee.
-        let is_synced = is_synced && guarantees.len() < MAX_GUARANTEES_PER_KEY;
         guarantees.retain(|guarantee| !custody.is_invalidated(guarantee.into()));
         let lookup = match (guarantees.is_empty(), is_synced) {
             (false, _) => {

@@ -5,7 +5,7 @@ use coreguard_protocol::{
     codec::Encode,
     messages::{HandoverReply, ListPosition, ShardParts},
 };
-use coreguard_request::methods::{CheckCertified, CheckShards, ConfirmHandover, CopyShards};
+use coreguard_request::methods::{CheckShards, ConfirmHandover, CopyShards};
 
 use super::{LOOKUPS_PER_JOB, Reads};
 use crate::{
@@ -36,48 +36,37 @@ impl Reads {
         Ok(())
     }
 
-    /// Serves CE 232, from the index alone.
+    /// Serves CE 232. A validator asks in order to repair, and so learns of every held shard.
     pub async fn serve_shard_check(
         &self,
         mut call: Call<'_, CheckShards>,
     ) -> Result<(), RequestError> {
         let positions = call.receive().await?;
+        let (is_validator, ledger) = (call.request.is_validator, self.ledger.clone());
         let read = self.start_read(call);
-        let seals = self.custody.seals.clone();
-        let is_held = read.run_job(move |_| seals.check_shards(&positions)).await?;
+        let check = move |catalog: &Catalog| match is_validator {
+            true => catalog.check_shards(&positions),
+            false => ledger.confirm_shards(&positions),
+        };
+        let is_held = read.run_job(check).await?;
         read.reply(&is_held).await
     }
 
-    /// Serves CE 243, from the index alone.
-    pub async fn serve_certification_check(
-        &self,
-        mut call: Call<'_, CheckCertified>,
-    ) -> Result<(), RequestError> {
-        let positions = call.receive().await?;
-        let (read, seals) = (self.start_read(call), self.custody.seals.clone());
-        let is_certified = read.run_job(move |_| seals.check_certified(&positions)).await?;
-        read.reply(&is_certified).await
-    }
-
-    /// Serves CE 235, from the index alone.
+    /// Serves CE 235.
     pub async fn serve_handover_check(
         &self,
         mut call: Call<'_, ConfirmHandover>,
     ) -> Result<(), RequestError> {
         let statement = call.receive().await?;
-        let (read, chain) = (self.start_read(call), self.chain.clone());
-        if statement.validator >= chain.parameters().validator_count {
+        let (predecessor, read) = (call.request.peer.0, self.start_read(call));
+        if statement.validator >= self.chain.parameters().validator_count {
             return Err(Reason::IndexOutOfRange.into());
         }
-        let seals = self.custody.seals.clone();
-        let verify = move |catalog: &Catalog| {
-            // Neither a jump of the network's time nor one of the clocksource advances this.
-            let first_anchor = chain.get_deletable_anchor_end();
-            catalog.verify_handover(chain.parameters(), &seals, statement, first_anchor)
-        };
+        let (custody, ledger) = (self.custody.clone(), self.ledger.clone());
+        let verify = move |_: &_| custody.verify_handover(&ledger, predecessor, statement);
         let reply = match read.run_job(verify).await? {
-            Ok(handover) => HandoverReply::Signed(self.signer.sign_handover(&handover)?),
-            Err(reply) => reply,
+            Some(handover) => HandoverReply::Signed(self.signer.sign_handover(&handover)?),
+            None => HandoverReply::ShardMissing,
         };
         read.reply(&reply).await
     }

@@ -7,7 +7,7 @@ use super::Reads;
 use crate::request::{Call, RequestError};
 
 impl Reads {
-    /// Serves CE 251, from the index alone.
+    /// Serves CE 251.
     pub async fn serve_holdings_check(
         &self,
         mut call: Call<'_, ConfirmHoldings>,
@@ -16,11 +16,13 @@ impl Reads {
         if !holdings.is_within_limit(self.chain.parameters()) {
             return Err(Reason::Oversize.into());
         }
-        if !self.custody.seals.may_assure_range(holdings.first, holdings.last) {
-            return call.reply(&false).await;
-        }
-        let read = self.start_read(call);
-        let is_match = read.run_job(move |catalog| catalog.check_holdings(&holdings)).await?;
+        let (read, ledger) = (self.start_read(call), self.ledger.clone());
+        let is_match = read.run_job(move |catalog| {
+            let mut confirmer = ledger.create_confirmer();
+            catalog
+                .check_holdings(&holdings, |core, position| confirmer.confirm_shard(core, position))
+        });
+        let is_match = is_match.await?;
         read.reply(&is_match).await
     }
 }

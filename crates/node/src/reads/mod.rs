@@ -8,7 +8,6 @@ mod guarantees;
 mod handover;
 mod holdings;
 mod limits;
-mod seals;
 mod shards;
 mod streamed;
 
@@ -24,6 +23,7 @@ use coreguard_request::{Method, ReplyOf, format::Format};
 use crate::{
     chain::Chain,
     custody::{Catalog, Custody},
+    ledger::Ledger,
     request::{Call, RequestError},
     signer::Signer,
     timing::{MAX_BULK_BACKLOG, MAX_IMPORT_BACKLOG},
@@ -41,6 +41,7 @@ const LOOKUPS_PER_JOB: usize = 128;
 pub struct Reads {
     chain: Arc<Chain>,
     custody: Arc<Custody>,
+    ledger: Arc<Ledger>,
     signer: Arc<Signer>,
     import_lane: Lane,
     bulk_lane: Lane,
@@ -57,12 +58,14 @@ impl Reads {
     pub fn new(
         chain: Arc<Chain>,
         custody: Arc<Custody>,
+        ledger: Arc<Ledger>,
         signer: Arc<Signer>,
         link_mbit: u32,
     ) -> Self {
         Self {
             chain,
             custody,
+            ledger,
             signer,
             import_lane: Lane::new(IMPORT_THREAD_COUNT, link_mbit, MAX_IMPORT_BACKLOG),
             bulk_lane: Lane::new(BULK_THREAD_COUNT, link_mbit, MAX_BULK_BACKLOG),
@@ -73,13 +76,7 @@ impl Reads {
     fn start_read<'a, M>(&'a self, call: Call<'a, M>) -> Read<'a, M> {
         let request = &mut *call.request;
         let (lane, class) = match request.kind {
-            kind::GET_SHARD
-            | kind::COPY_SHARDS
-            | kind::CHECK_SHARDS
-            | kind::GET_SEAL
-            | kind::GET_SLOT_LISTS
-                if request.is_validator =>
-            {
+            kind::GET_SHARD | kind::COPY_SHARDS | kind::CHECK_SHARDS if request.is_validator => {
                 (&self.bulk_lane, TrafficClass::Background)
             }
             kind::FIND_GUARANTEES
@@ -135,7 +132,7 @@ impl<M: Method> Read<'_, M> {
     /// Returns the oldest anchor slot whose shards are served. A client gets no deletable shard, however
     /// long later entries keep its section. A validator does, since it repairs what its peers list.
     fn get_first_served_anchor(&self) -> Slot {
-        if self.call.request.is_validator { 0 } else { self.reads.chain.get_deletable_anchor_end() }
+        if self.call.request.is_validator { 0 } else { self.reads.chain.get_retained_start() }
     }
 
     /// See [`Quota::reserve_memory`].

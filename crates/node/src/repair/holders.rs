@@ -107,8 +107,7 @@ impl Repair {
         let (chain, parameters) = (&self.chain, self.chain.parameters());
         let latest = self.get_current_epoch();
         let first_anchor = batch.targets[0].position.anchor_slot;
-        let first_epoch =
-            parameters.get_epoch_index(first_anchor.max(chain.get_deletable_anchor_end()));
+        let first_epoch = parameters.get_epoch_index(first_anchor.max(chain.get_retained_start()));
         let mut holders = Vec::new();
         for validator in 0..parameters.validator_count {
             // A key that has moved is asked at its newest address only.

@@ -56,8 +56,15 @@ impl Chain {
                 Event { kind: EventKind::Certified, entry, height, index, time_ms, closed_end }
             }));
             let retained_start = slot.saturating_sub(RETENTION_SLOTS);
-            let header =
-                Header { height, time_ms, closed_end: slot, retained_start, ..parent.header };
+            let history_start = slot.saturating_sub(2 * RETENTION_SLOTS);
+            let header = Header {
+                height,
+                time_ms,
+                closed_end: slot,
+                retained_start,
+                history_start,
+                ..parent.header
+            };
             self.trees.advance(header, &events);
             events.iter().for_each(|event| self.events[usize::from(event.entry.core)].push(*event));
             for store in stores {

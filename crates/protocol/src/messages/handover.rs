@@ -10,7 +10,7 @@ use crate::{
 };
 
 /// Says that its signer durably stores the shard of index `validator` for each of `positions`,
-/// unless that package's retention has ended.
+/// unless that report has expired, is never certified, or is undecided and exceeds its group's quota.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 #[allow(missing_docs)]
 pub struct HandoverStatement {
@@ -24,10 +24,8 @@ pub struct HandoverStatement {
 pub enum HandoverReply {
     /// The statement is true.
     Signed(Signature),
-    /// The first shard that it lacks is one whose guarantee it stores.
+    /// It lacks one of the shards.
     ShardMissing,
-    /// The first shard that it lacks is of this report, which it may have excluded.
-    GuaranteeMissing(ListPosition),
 }
 
 /// Identifies a [`Tenure`](crate::Tenure) of one index.
@@ -43,7 +41,7 @@ pub struct TenureId {
 pub struct FormerHolders {
     /// Its operator has declared that the holders whose tenures ended by this slot never return.
     pub lost_end: Slot,
-    /// The anchor slots in which it may list a report that one of them has excluded.
+    /// Always empty. Release 0.3.0 expects this field.
     pub unverified_slots: Range<Slot>,
     /// The tenures of which it stores every shard.
     pub released: Vec<TenureId>,

@@ -32,6 +32,13 @@ pub const GET_SEGMENTS: u8 = 148;
 /// As [`SUBMIT_PACKAGE`], with `<- Status` from admission until `Available` or `Refused`.
 /// A guarantor that already has the bundle stops the upload and still sends statuses.
 pub const SUBMIT_AND_WATCH: u8 = 200;
+/// `-> DirectHeader`, `-> Work-Package`, `-> [Extrinsic]`, from a builder to each guarantor at once. Then
+/// `-> Validator Index` for each co-guarantor that the acceptor is to share the bundle with. The statuses
+/// are those of [`SUBMIT_AND_WATCH`] and `Assured`. A split upload has only `-> Bundle Part` after the package.
+pub const SUBMIT_DIRECT: u8 = 252;
+/// `-> Work-Package Hash`, from a builder, and then `<- len++[Assurance]` as assurers send them.
+/// An assurer sends `Work-Package Hash ++ Assurance` in a call of this kind, which has no reply.
+pub const AGGREGATE_ASSURANCES: u8 = 255;
 /// `-> Work-Package Hash`, then `<- Status` until `Available` or `Refused`.
 pub const WATCH_PACKAGE: u8 = 201;
 /// `-> Work-Package Hash ++ Received Length`, then `<- Bundle Part` for the rest of a chained share.
@@ -56,12 +63,9 @@ pub const LIST_GUARANTEES: u8 = 208;
 pub const GET_NODE_STATUS: u8 = 209;
 /// `-> Epoch Index`, `<- RecordList` that starts at that epoch and may stop before the end.
 pub const GET_SCHEDULE: u8 = 210;
-/// `-> RecordList`, `<- Epoch Index` at which the acceptor's durable schedule now ends.
+/// `-> RecordList`, `<- Epoch Index` at which the acceptor's durable schedule ends, once a block has
+/// made the records final, or after a timeout.
 pub const OFFER_SCHEDULE: u8 = 211;
-/// `-> Epoch Index`, `<- Proposal` of a record that starts there, or an empty message.
-pub const GET_PROPOSAL: u8 = 229;
-/// `-> Proposal`, `<- Bool`: whether it is durable, or else superseded.
-pub const OFFER_PROPOSAL: u8 = 227;
 /// `-> ReportGuarantee`, `-> len++[Validator Index ++ ShardParts]` for the acceptor's row, then any
 /// number of `<- RelayReply`.
 pub const RELAY_SHARDS: u8 = 212;
@@ -87,10 +91,6 @@ pub const EXCHANGE_ADDRESSES: u8 = 224;
 pub const LEDGER: u8 = 226;
 /// `-> SurveyRequest`, `<- len++[ListPosition]` in ascending order.
 pub const SURVEY_KEY: u8 = 225;
-/// `-> SealRequest`, `<- Seal`.
-pub const GET_SEAL: u8 = 214;
-/// `-> SlotListsRequest`, `<- [SlotList]`.
-pub const GET_SLOT_LISTS: u8 = 215;
 /// `-> PackageRequest`, `<- Work-Package`.
 pub const GET_PACKAGE: u8 = 247;
 
@@ -108,8 +108,6 @@ pub const CHECK_SHARDS: u8 = 232;
 pub const GET_SCHEDULE_RANGE: u8 = 233;
 /// `-> FIN`, `<- NetworkTime`.
 pub const GET_NETWORK_TIME: u8 = 234;
-/// `-> FIN`, `<- Option<u64>`: the time in milliseconds by which the acceptor deletes expired data.
-pub const GET_RETENTION_TIME: u8 = 228;
 /// `-> HandoverStatement`, `<- HandoverReply`, from a replaced validator to its successor.
 pub const CONFIRM_HANDOVER: u8 = 235;
 /// `-> FIN`, `<- Bool`: whether the acceptor is a replaced validator that may stop.
@@ -119,14 +117,11 @@ pub const CHECK_MAY_STOP: u8 = 236;
 pub const FINISH_HANDOVER: u8 = 237;
 /// `-> FIN`, `<- FormerHolders`.
 pub const GET_FORMER_HOLDERS: u8 = 238;
-/// `-> Slot ++ Slot`, `<- len++[ListPosition]`: the stored reports of that range that lack their shard.
-pub const LIST_MISSING_SHARDS: u8 = 239;
-/// `-> [ListPosition]`, `<- len++[Bool]`: whether the acceptor has counted a quorum of holders.
-pub const CHECK_CERTIFIED: u8 = 243;
 
 /// `-> SharePlan`, `-> Work-Package`, then what the plan says; `<- ReportSignature`.
 pub const SHARE_PACKAGE: u8 = 244;
-/// `-> Work-Package Hash`, then `-> Bundle Part` repeatedly, from the middle of a chain to its end.
+/// `-> Work-Package Hash`, then `-> Bundle Part` repeatedly, from the middle of a chain to its end, or
+/// from a guarantor that receives those parts of a split upload.
 pub const FORWARD_SHARE: u8 = 245;
 /// `-> Work-Package Hash ++ len++[Segments-Root ++ Segment Index]`, between co-guarantors. The reply
 /// is that of [`GET_SEGMENTS`], once the acceptor has fetched those imports of the package.

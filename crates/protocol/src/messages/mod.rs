@@ -7,7 +7,6 @@ mod package;
 mod read;
 mod repair;
 mod repair_summary;
-mod seal;
 mod sync;
 mod ticket;
 
@@ -17,7 +16,6 @@ pub use package::*;
 pub use read::*;
 pub use repair::*;
 pub use repair_summary::*;
-pub use seal::*;
 pub use sync::*;
 pub use ticket::*;
 

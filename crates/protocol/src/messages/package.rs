@@ -27,6 +27,12 @@ pub const MAX_COPIED_IMPORTS: usize = 64;
 /// The length of that request.
 pub const MAX_COPY_REQUEST_LEN: usize = 33 + MAX_COPIED_IMPORTS * 34;
 
+/// The most guarantees of one [`DirectHeader`] that a guarantor uses.
+pub const MAX_OFFERED_PARENTS: usize = 8;
+
+/// The most bytes in one bundle part. Each hop delays a streamed bundle by one: 1 ms at 500 Mbit/s.
+pub const PART_LEN: usize = 64 << 10;
+
 /// A shard inside a larger message: CE 137's three messages, each with a length prefix.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct ShardParts([Bytes; 3]);
@@ -83,6 +89,22 @@ impl EarlyShardHeader {
             && u32::from(self.export_count) <= jam_types::max_exports())
         .then(|| [code.bundle_shard_len(bundle_len), commitment.get_segment_shards_len()])
     }
+}
+
+/// An aggregator costs a datagram per assurance. It is used if it can shorten a round trip by this much.
+pub const MIN_AGGREGATOR_GAIN: std::time::Duration = std::time::Duration::from_millis(50);
+
+/// The first message of CE 252, of at most [`MAX_STATUS_LEN`] bytes.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct DirectHeader {
+    /// The package's core.
+    pub core: CoreIndex,
+    /// Recent guarantees of packages that it imports from, which the acceptor may not have stored yet.
+    pub parents: Vec<ReportGuarantee>,
+    /// A validator near the builder, at which the builder has opened CE 255.
+    pub aggregator: Option<ValIndex>,
+    /// Whether the builder divides the extrinsics between guarantors, which forward their bundle parts.
+    pub is_split: bool,
 }
 
 /// The first message of CE 134. The acceptor derives all of it again and refuses a difference.
@@ -184,6 +206,8 @@ pub enum Status {
     Available(Certificate),
     /// This guarantor has stopped working on the package. This ends the stream.
     Refused(Refusal),
+    /// Further assurances of the guarantee sent before, which the guarantor has not verified (CE 252).
+    Assured(Vec<Assurance>),
 }
 
 /// How busy a guarantor is. A builder prefers the lesser of two.

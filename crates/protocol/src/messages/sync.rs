@@ -1,6 +1,5 @@
 //! Messages with which validators and clients catch up.
 
-use super::seal::MAX_SCANNED_CORE_SLOTS;
 pub use crate::schedule::RecordDelta;
 use crate::{
     CoreIndex, EpochIndex, Parameters, Slot, VerifiedGuarantee, WorkReportHash,
@@ -9,6 +8,8 @@ use crate::{
 
 /// The most entries in one [`ListResponse`].
 pub const MAX_LISTED_GUARANTEES: usize = 4_096;
+/// The most pairs of a slot and a core whose index rows one request may make a validator scan.
+const MAX_SCANNED_CORE_SLOTS: Slot = 1 << 20;
 
 /// A bound on an encoded [`ListResponse`].
 pub const MAX_LIST_RESPONSE_LEN: usize = MAX_LISTED_GUARANTEES * 40;

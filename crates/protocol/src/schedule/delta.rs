@@ -1,12 +1,12 @@
 //! Records encoded as their differences from a preceding roster, for disks and for CE 233.
 
-use std::sync::Arc;
+use std::{cell::Cell, sync::Arc};
 
 use bytes::Bytes;
 
 use super::{Schedule, ScheduleError, history::Header};
 use crate::{
-    AuthorizerHash, CodeHash, EpochIndex, RecordList, Roster, SignedRecord, Validator,
+    AuthorizerHash, CodeHash, EpochIndex, Hash, RecordList, Roster, SignedRecord, Validator,
     codec::{self, Decode, Encode},
     messages::{MAX_RECORD_LIST_LEN, ScheduleRequest},
     parameters::MAX_VALIDATOR_COUNT,
@@ -125,10 +125,16 @@ impl Schedule {
 
     /// Inserts the records of a peer's reply to `request`. Each is verified before the next is
     /// decoded, and none may leave a gap in the requested epochs.
-    pub fn insert_page(
+    pub fn insert_page(&self, request: &ScheduleRequest, page: &[u8]) -> Result<(), ScheduleError> {
+        self.insert_final_records(request, page, &|_| true)
+    }
+
+    /// As [`Self::insert_page`], but stops at a new record whose hash `is_final` refuses.
+    pub fn insert_final_records(
         &self,
         request: &ScheduleRequest,
         mut page: &[u8],
+        is_final: &dyn Fn(&Hash) -> bool,
     ) -> Result<(), ScheduleError> {
         let (mut base, mut end_epoch) = (self.get_first_roster(), request.gap_start);
         while !page.is_empty() {
@@ -140,34 +146,49 @@ impl Schedule {
             if first_epoch > end_epoch.max(request.first_epoch) {
                 return Err(ScheduleError::Gap { first_epoch, end_epoch });
             }
-            self.insert(&signed)?;
+            self.insert_final(&signed, is_final)?;
             end_epoch = signed.record.epochs().end;
         }
         Ok(())
     }
 
-    /// Compares a peer's page of the records from `first_epoch` on with this schedule. Returns the
-    /// epoch up to which they agree, and the valid but different record that starts there, if any.
-    pub fn compare_page(
+    /// Returns the first epoch and the hash of the first new record of `page`, if that is valid.
+    pub fn find_new_record(
         &self,
-        first_epoch: EpochIndex,
-        mut page: &[u8],
-    ) -> Result<(EpochIndex, Option<SignedRecord>), ScheduleError> {
-        let (mut base, mut end_epoch) = (self.get_first_roster(), first_epoch);
-        while !page.is_empty()
-            && let Some(own) = self.find_record(end_epoch)
-        {
-            let signed = codec::decode_prefix::<RecordDelta>(&mut page)?.apply(&mut base)?;
-            if [own.first_epoch, signed.record.first_epoch] != [end_epoch; 2] {
-                return Err(ScheduleError::Overlap(signed.record.first_epoch));
-            }
-            if signed.record != own {
-                self.verify_record(&signed, self.get_signer(end_epoch))?;
-                return Ok((end_epoch, Some(signed)));
-            }
-            end_epoch = own.epochs().end;
+        request: &ScheduleRequest,
+        page: &[u8],
+    ) -> Option<(EpochIndex, Hash)> {
+        let new_hash = Cell::new(None);
+        let refuse_record = |hash: &Hash| {
+            new_hash.set(Some(*hash));
+            false
+        };
+        match self.insert_final_records(request, page, &refuse_record) {
+            Err(ScheduleError::NotFinal(first_epoch)) => Some((first_epoch, new_hash.get()?)),
+            _ => None,
         }
-        Ok((end_epoch, None))
+    }
+
+    /// Returns a schedule with only the records that end by `end_epoch`. This one must have no gap.
+    pub fn copy_until(&self, end_epoch: EpochIndex) -> Self {
+        let copy = Self::new(self.network.clone());
+        let records =
+            self.iter_records(0).take_while(|signed| signed.record.epochs().end <= end_epoch);
+        for signed in records {
+            let hash = signed.record.compute_hash();
+            copy.history.write().insert(&signed, hash).expect("the records do not overlap");
+        }
+        copy
+    }
+
+    /// Returns the first epoch for which this schedule and `other` have different records.
+    pub fn find_difference(&self, other: &Self) -> Option<EpochIndex> {
+        let list_hashes = |schedule: &Self| schedule.history.read().list_record_hashes();
+        let other_hashes = list_hashes(other);
+        let mut hashes = list_hashes(self).into_iter();
+        let is_different =
+            |(epoch, hash): &_| other_hashes.get(epoch).is_some_and(|other| other != hash);
+        hashes.find(is_different).map(|(first_epoch, _)| first_epoch)
     }
 
     /// Returns the contents of the authority's records file.

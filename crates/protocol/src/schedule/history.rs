@@ -1,6 +1,10 @@
 //! Holds records in memory that grows with their changes, and not with the size of their rosters.
 
-use std::{collections::BTreeSet, ops::Range, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    sync::Arc,
+};
 
 use super::ScheduleError;
 use crate::{
@@ -74,6 +78,8 @@ pub(super) struct History {
     first_end_epoch: EpochIndex,
     /// In ascending order.
     headers: Vec<Header>,
+    /// The hash of the first record, and then that of each header's.
+    hashes: Vec<Hash>,
     /// The key that signs a record, by the record's first epoch.
     authority: Versions<Public>,
     validators: Vec<Versions<Validator>>,
@@ -87,6 +93,7 @@ impl History {
         Self {
             first_end_epoch: first_record.epochs().end,
             headers: Vec::new(),
+            hashes: vec![first_record.compute_hash()],
             authority: Versions::new(&first_record.next_authority.unwrap_or(first_authority)),
             validators: roster.validators.iter().map(Versions::new).collect(),
             authorizers: roster.authorizers.iter().map(Versions::new).collect(),
@@ -116,6 +123,32 @@ impl History {
             gap.start = header.epochs().end;
         }
         (!gap.is_empty()).then_some(gap)
+    }
+
+    /// Returns the hashes of all records up to the one that ends at `epochs.end`, and how many of them
+    /// end by `epochs.start`. Returns `None` if no record ends there, or if an earlier one is missing.
+    pub fn list_hashes(&self, epochs: Range<EpochIndex>) -> Option<(Vec<Hash>, usize)> {
+        let end_epoch =
+            epochs.end.checked_sub(1).map_or(0, |epoch| self.get_latest_range(epoch).end);
+        let count_ended = |epoch| {
+            usize::from(self.first_end_epoch <= epoch) + self.headers.len()
+                - self.get_headers(epoch).len()
+        };
+        (end_epoch == epochs.end && self.find_gap(0..end_epoch).is_none()).then(|| {
+            (
+                self.hashes[..count_ended(end_epoch)].to_vec(),
+                count_ended(epochs.start.min(end_epoch)),
+            )
+        })
+    }
+
+    /// Returns the hash of each record after the first, by its first epoch.
+    pub fn list_record_hashes(&self) -> BTreeMap<EpochIndex, Hash> {
+        self.headers
+            .iter()
+            .map(|header| header.first_epoch)
+            .zip(self.hashes[1..].to_vec())
+            .collect()
     }
 
     /// Returns the key that signs a record which starts at `epoch`.
@@ -165,8 +198,8 @@ impl History {
         Some(header.to_record(self.build_roster(header.first_epoch)))
     }
 
-    /// Inserts a verified record, unless it overlaps another.
-    pub fn insert(&mut self, signed: &SignedRecord) -> Result<(), ScheduleError> {
+    /// Inserts a verified record that has `hash`, unless it overlaps another.
+    pub fn insert(&mut self, signed: &SignedRecord, hash: Hash) -> Result<(), ScheduleError> {
         let ScheduleRecord { first_epoch, next_authority, ref roster, .. } = signed.record;
         if self.get_latest_range(signed.record.epochs().end - 1).end > first_epoch {
             return Err(ScheduleError::Overlap(first_epoch));
@@ -174,6 +207,7 @@ impl History {
         let index = self.headers.partition_point(|header| header.first_epoch < first_epoch);
         let next_epoch = self.headers.get(index).map(|header| header.first_epoch);
         self.headers.insert(index, Header::new(signed));
+        self.hashes.insert(index + 1, hash);
         for (versions, validator) in self.validators.iter_mut().zip(&roster.validators) {
             versions.set(first_epoch, next_epoch, validator);
         }

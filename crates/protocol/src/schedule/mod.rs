@@ -1,23 +1,21 @@
 //! The [`ChainView`] that follows from records signed by the network's authority.
 
 mod delta;
+mod hash_chain;
 mod history;
-mod proposal;
 
-use std::{
-    collections::VecDeque,
-    iter,
-    ops::Range,
-    sync::{Arc, OnceLock},
-};
+use std::{collections::VecDeque, iter, ops::Range, sync::Arc};
 
 use jam_std_common::hash_encoded;
 use parking_lot::{Mutex, RwLock};
 
 use self::history::{Header, History};
-pub use self::{delta::RecordDelta, proposal::Proposal};
+pub use self::{
+    delta::RecordDelta,
+    hash_chain::{ChainSuffix, extend_chain_hash},
+};
 use crate::{
-    ChainView, Epoch, EpochIndex, Network, Public, RecordList, RosterError, ScheduleRecord,
+    ChainView, Epoch, EpochIndex, Hash, Network, Public, RecordList, RosterError, ScheduleRecord,
     SignedRecord, ValIndex, Validator,
     codec::{DecodeError, Encode},
     messages::{MAX_LISTED_RECORDS, MAX_RECORD_LIST_LEN, ScheduleRequest},
@@ -39,6 +37,8 @@ pub enum ScheduleError {
     Signature(EpochIndex),
     #[error("the record for epoch {0} is unknown and signed by a retired key; fetch the schedule")]
     RetiredSigner(EpochIndex),
+    #[error("the record for epoch {0} is not known to be final")]
+    NotFinal(EpochIndex),
     #[error("the record for epoch {0} is invalid: {1}")]
     Roster(EpochIndex, RosterError),
     #[error("the record for epoch {0} changes a validator or core index that does not exist")]
@@ -56,29 +56,17 @@ pub struct Schedule {
     network: Network,
     history: RwLock<History>,
     epoch_cache: Mutex<VecDeque<Arc<Epoch>>>,
-    confirmed_copy: OnceLock<Arc<Self>>,
 }
 
 impl Schedule {
     /// Creates the schedule that holds only the network's first record.
     pub fn new(network: Network) -> Self {
         let history = RwLock::new(History::new(network.first_record(), network.authority()));
-        Self { network, history, epoch_cache: Mutex::default(), confirmed_copy: OnceLock::new() }
-    }
-
-    /// Copies the records, unless that was done before. A client calls this before it adds a record
-    /// that too few validators have sent, and adds only confirmed ones to the copy.
-    pub fn create_confirmed_copy(&self) {
-        self.confirmed_copy.get_or_init(|| Arc::new(self.clone()));
-    }
-
-    /// Returns the result of [`Self::create_confirmed_copy`], or `None` if all records are confirmed.
-    pub fn get_confirmed_copy(&self) -> Option<&Arc<Self>> {
-        self.confirmed_copy.get()
+        Self { network, history, epoch_cache: Mutex::default() }
     }
 
     /// Returns a copy that also has a receipt's records, which may have gaps between them.
-    pub(crate) fn merge_excerpt(&self, excerpt: &RecordList) -> Result<Self, ScheduleError> {
+    pub fn merge_excerpt(&self, excerpt: &RecordList) -> Result<Self, ScheduleError> {
         let (merged, mut end_epoch) = (self.clone(), 0);
         for signed in &excerpt.0 {
             let first_epoch = signed.record.first_epoch;
@@ -180,7 +168,7 @@ impl Schedule {
     }
 
     /// Returns the records that cover `epochs`, and the changes of authority that lead to them.
-    pub(crate) fn get_excerpt(&self, epochs: &[EpochIndex]) -> RecordList {
+    pub fn get_excerpt(&self, epochs: &[EpochIndex]) -> RecordList {
         let is_needed = |header: &&Header| {
             epochs.iter().any(|epoch| {
                 header.epochs().contains(epoch)
@@ -226,6 +214,15 @@ impl Schedule {
 
     /// Verifies and inserts `signed`, and returns whether it is new.
     fn insert(&self, signed: &SignedRecord) -> Result<bool, ScheduleError> {
+        self.insert_final(signed, &|_| true)
+    }
+
+    /// As [`Self::insert`], but refuses a new record unless `is_final` accepts its hash.
+    fn insert_final(
+        &self,
+        signed: &SignedRecord,
+        is_final: &dyn Fn(&Hash) -> bool,
+    ) -> Result<bool, ScheduleError> {
         let is_known =
             || self.find_record(signed.record.first_epoch).as_ref() == Some(&signed.record);
         if is_known() {
@@ -233,9 +230,10 @@ impl Schedule {
         }
         // `history` is not locked meanwhile, since anyone can offer a large record to be hashed.
         let authority = self.history.read().get_authority(signed.record.first_epoch);
-        let result = self
-            .verify_record(signed, authority)
-            .and_then(|()| self.history.write().insert(signed));
+        let result = self.verify_record(signed, authority).and_then(|hash| match is_final(&hash) {
+            true => self.history.write().insert(signed, hash),
+            false => Err(ScheduleError::NotFinal(signed.record.first_epoch)),
+        });
         match result {
             // Another thread has inserted it since.
             Err(_) if is_known() => Ok(false),
@@ -243,7 +241,11 @@ impl Schedule {
         }
     }
 
-    fn verify_record(&self, signed: &SignedRecord, authority: Public) -> Result<(), ScheduleError> {
+    fn verify_record(
+        &self,
+        signed: &SignedRecord,
+        authority: Public,
+    ) -> Result<Hash, ScheduleError> {
         let previous_epoch = signed.record.first_epoch.checked_sub(1);
         let previous = previous_epoch.and_then(|epoch| self.find_record(epoch));
         signed.verify(&self.network, authority, previous.as_ref().map(|record| &*record.roster))
@@ -253,12 +255,7 @@ impl Schedule {
 impl Clone for Schedule {
     fn clone(&self) -> Self {
         let history = RwLock::new(self.history.read().clone());
-        Self {
-            network: self.network.clone(),
-            history,
-            epoch_cache: Mutex::default(),
-            confirmed_copy: OnceLock::new(),
-        }
+        Self { network: self.network.clone(), history, epoch_cache: Mutex::default() }
     }
 }
 

@@ -6,6 +6,5 @@ mod fixture;
 mod network;
 mod receipt;
 mod schedule;
-mod seal_model;
 mod signatures;
 mod vectors;

@@ -106,6 +106,26 @@ async fn a_parent_that_only_its_slow_guarantors_hold_is_found_for_an_import() {
     check_import_from_slow_guarantors(63).await;
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_parent_that_only_its_slow_guarantors_hold_is_found_for_an_audit() {
+    for validator_count in [9, 102] {
+        let mut cluster = Cluster::start(validator_count, &[2]);
+        let exports = cluster.generate_exports(1);
+        let package = cluster.guarantee(0, 100, &exports, &exports);
+        package.guarantors.iter().for_each(|&index| cluster.get_server(index).store(&package));
+        cluster.set_behavior(&package.guarantors, Behavior::Delayed(Duration::from_millis(500)));
+        let guarantee = &package.guarantee;
+        for key in [
+            GuaranteeKey::SegmentsRoot(guarantee.segments_root()),
+            GuaranteeKey::Package(guarantee.package_hash()),
+        ] {
+            let client = cluster.create_client().await;
+            let found = client.find_uncertified_guarantees(&[key], TrafficClass::Reads).await;
+            assert_eq!(found.unwrap()[0][0].report_hash(), guarantee.report_hash());
+        }
+    }
+}
+
 /// An open bug: see `journal/bugs/guaranteed-parent-called-unknown.md`.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "unknown among 102")]

@@ -28,7 +28,8 @@ where
 
 #[test]
 fn paused_program_waits_and_then_gives_the_same_report_or_is_cancelled() {
-    for (program, is_cancelled) in Program::ALL.into_iter().flat_map(|p| [(p, false), (p, true)]) {
+    let programs = [Program::Compute, Program::Publish].into_iter();
+    for (program, is_cancelled) in programs.flat_map(|p| [(p, false), (p, true)]) {
         let bundle = build_bundle(program, b"extrinsic", 1, |_| ());
         let (control, (sender, receiver)) = (RefineControl::default(), mpsc::channel());
         let inner_control = control.clone();

@@ -2,6 +2,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod control;
+mod transposition;
 
 use coreguard_coding::{Code, Exports};
 use coreguard_protocol::{

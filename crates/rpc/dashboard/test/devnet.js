@@ -17,6 +17,8 @@ import { promisify } from "node:util";
  * @typedef {object} NetworkStatus
  * @property {number} live_count
  * @property {boolean} has_quorum
+ * @property {number | null} ledger_height
+ * @property {boolean | null} is_ledger_halted
  * @property {number | null} fewest_holders
  * @property {number} missing_shard_count
  * @property {number} missing_bytes

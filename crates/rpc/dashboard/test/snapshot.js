@@ -84,6 +84,7 @@ export function generateDashboard(selection = { core: 77, slot: CURRENT_SLOT - 1
         rate_limited_count: 1250,
       },
     ],
+    ledger: { height: 722_070, age_ms: 400, is_halted: false },
     repair: {
       checked_slot: CURRENT_SLOT,
       fewest_holders: 851,

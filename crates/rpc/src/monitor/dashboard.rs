@@ -19,6 +19,7 @@ use super::{
     health::Health,
     history::{History, SLOT_COUNT, iterate_stages},
     holders::NetworkRepair,
+    ledger::LedgerHealth,
     overload::Overload,
     survey::{Survey, get_survey_interval},
 };
@@ -44,6 +45,7 @@ pub struct Dashboard {
     validator_index: Option<ValIndex>,
     readiness_error: Option<String>,
     health: Health,
+    ledger: LedgerHealth,
     overloads: Vec<Overload>,
     repair: Option<Repair>,
     recovery_threshold: usize,
@@ -153,6 +155,7 @@ impl Backend {
             slot: status.slot,
             validator_index: epoch.find_validator(&self.monitor.own_key),
             readiness_error: self.check_readiness(&status).err().map(|error| error.to_string()),
+            ledger: self.assess_ledger(&status),
             overloads: survey.overloads,
             repair: survey.repair.map(Into::into),
             recovery_threshold: parameters.recovery_threshold(),

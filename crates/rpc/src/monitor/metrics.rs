@@ -187,7 +187,7 @@ impl Backend {
     #[rustfmt::skip]
     fn list_gauges(&self, status: &Status) -> Vec<(&'static str, &'static str, u64)> {
         let (parameters, Status { custody, network, store, .. }) = (self.parameters(), status);
-        let connections = self.node.count_connections();
+        let (connections, ledger) = (self.node.count_connections(), self.assess_ledger(status));
         let schedule_end = parameters.get_slot_start(parameters.get_epoch_start(status.sync.schedule_end_epoch));
         vec![
             ("ready", "1 if /ready succeeds", self.check_readiness(status).is_ok().into()),
@@ -197,6 +197,15 @@ impl Backend {
             ("disk_failing", "1 while writes to the data directory fail", store.is_failing.into()),
             ("slot", "The current slot", status.slot.into()),
             ("schedule_remaining_seconds", "Time until the schedule ends", schedule_end.saturating_sub(self.node.get_clock().now()).as_secs()),
+            ("ledger_height", "The height of this validator's head", ledger.height),
+            ("ledger_age_seconds", "Time since that block", ledger.age_ms / 1_000),
+            ("ledger_halted", "1 while no block has arrived for five intervals and 15 s", ledger.is_halted.into()),
+            ("ledger_conflict_height", "Where a quorum has signed a conflicting block, or 0", status.ledger.conflict_height.unwrap_or(0)),
+            ("ledger_round", "Failed rounds of the next block", status.ledger.round.into()),
+            ("ledger_open_slots", "Anchor slots that are open on any core", status.slot.saturating_sub(ledger.first_open_slot).into()),
+            ("ledger_retained_slot", "The first anchor slot that is retained", ledger.first_retained_slot.into()),
+            ("ledger_pending_entries", "Reports that the ledger has listed and not decided", status.ledger.pending_count as u64),
+            ("ledger_missing_events", "Events that remain to be fetched from peers", status.ledger.missing_event_count),
             ("validators", "Validators in the network", parameters.validator_count.into()),
             ("quorum_validators", "Assurances in a certificate", parameters.quorum() as u64),
             ("recovery_threshold", "Holders that a read needs", parameters.recovery_threshold() as u64),

@@ -7,6 +7,7 @@ mod health;
 mod heartbeat;
 mod history;
 mod holders;
+mod ledger;
 mod metrics;
 mod overload;
 mod package;

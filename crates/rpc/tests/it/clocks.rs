@@ -82,9 +82,10 @@ async fn overtaken_package_is_not_denied() {
         .unwrap();
 
     clock.is_ahead.store(true, Relaxed);
+    let expiry_slot = client.parameters().get_expiry_slot(package.anchor_slot);
     wait_until(async || {
         client.sync_clock().await;
-        client.skip_expired_anchors(package.anchor_slot).await > package.anchor_slot
+        client.get_current_slot() >= expiry_slot
     })
     .await;
     let server = connect_http(&test.servers[1]);
@@ -95,9 +96,5 @@ async fn overtaken_package_is_not_denied() {
         result.map(|status| assert_eq!(status["status"], "guaranteed")).is_ok()
     })
     .await;
-    wait_until(async || {
-        let error = expect_call_error(query_package("coreguard_receipt").await);
-        error.message().contains("is still stored")
-    })
-    .await;
+    wait_until(async || query_package("coreguard_receipt").await.is_ok()).await;
 }

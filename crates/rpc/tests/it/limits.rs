@@ -151,9 +151,12 @@ async fn subscription_from_an_expired_slot_ends_with_an_error() {
         retention_slots: 4,
         ..build_parameters()
     };
-    let expiry_slot = parameters.get_expiry_slot(1);
     let test = TestNetwork::start(parameters).await;
-    wait_until(async || test.get_current_slot() > expiry_slot).await;
+    // The ledger ends retention, and its running time omits any delay of a block beyond eight intervals.
+    let is_expired_on = |node: &coreguard_node::Node| {
+        node.get_status().ledger.head.is_some_and(|head| head.retained_start > 1)
+    };
+    wait_until(async || test.nodes.iter().all(|node| is_expired_on(node))).await;
     let mut stream = open_websocket(&test.servers[0]).await;
     let call = build_call("coreguard_subscribePackages", json!([{"cores": [0], "from_slot": 1}]));
     stream.write_all(&encode_frame(&format!("{:126}", call.to_string()))).await.unwrap();

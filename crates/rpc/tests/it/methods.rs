@@ -207,6 +207,22 @@ async fn pooled_ticket_is_announced_and_listed() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn final_order_resumes_from_its_cursor_on_another_validator() {
+    let test = TestNetwork::start(build_parameters()).await;
+    let (mut start, mut height) = (json!({ "cores": [0, 1] }), 0);
+    for (core, server) in (0..2).zip(&test.servers) {
+        let client = connect_websocket(server).await;
+        let package = test.sign_package(core, &build_file(1), &get_builder_key());
+        call_method(&client, "submitAndWait", build_submit_params(&package)).await;
+        let mut packages = open_subscription(&client, "FinalPackages", rpc_params![start]).await;
+        let item = receive_match(&mut packages, |_| true).await;
+        assert_eq!(item["guarantee"]["package_hash"], json!(package.hash()));
+        assert!(item["height"].as_u64().unwrap() > height && item["index"] == 0);
+        (start, height) = (json!({ "cursor": item["cursor"] }), item["height"].as_u64().unwrap());
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn package_subscription_resumes_from_its_cursor_on_another_validator() {
     let test = TestNetwork::start(build_parameters()).await;
     let clients =

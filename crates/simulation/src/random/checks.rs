@@ -32,11 +32,7 @@ pub async fn check_gauges(cluster: &Cluster) {
         let counted = |value| value..=if is_intact { value } else { u64::MAX };
         [
             ("missing and unrecoverable shards", shardless_count, disk.missing_shard_counts),
-            (
-                "unsynced_slot_count",
-                custody.unsynced_slot_count.into(),
-                0..=disk.over_quota_slot_count,
-            ),
+            ("unsynced_slot_count", custody.unsynced_slot_count.into(), exactly(0)),
             ("is_disk_failing", custody.is_disk_failing.into(), exactly(0)),
             ("record_count", status.store.record_count, counted(disk.stats.record_count)),
             ("section_bytes", status.store.section_bytes, counted(disk.stats.section_bytes)),

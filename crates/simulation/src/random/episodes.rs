@@ -191,7 +191,7 @@ pub async fn mislead_backfill(
     let stalled_hosts = hosts.into_iter().choose_multiple(&mut cluster.rng, stalled_count);
     tracing::info!(host, ?stalled_hosts, outage_slots, "misleading a backfill");
     for &stalled_host in &stalled_hosts {
-        cluster.stall_replies(stalled_host, &[kind::LIST_GUARANTEES, kind::GET_SEAL]);
+        cluster.stall_replies(stalled_host, &[kind::LIST_GUARANTEES, kind::LEDGER]);
     }
     let liars = injector.list_unreliable_hosts();
     let peers = Vec::from_iter(liars.iter().map(|&liar| FaultyPeer::start(cluster, liar)));

@@ -7,8 +7,8 @@ use coreguard_network::MessageContext;
 use coreguard_protocol::{
     Reason, codec,
     messages::{
-        GuaranteeLookup, ListPosition, ListResponse, NetworkTime, NodeStatus, Seal, SealBounds,
-        ShardParts, Status, kind,
+        GuaranteeLookup, ListPosition, ListResponse, NetworkTime, NodeStatus, ShardParts, Status,
+        kind,
     },
 };
 use rand::{Rng, seq::IndexedRandom};
@@ -47,19 +47,12 @@ fn falsify_reply(context: &MessageContext, message: &[u8], rng: &mut impl Rng) -
         return None;
     }
     Some(match context.kind {
-        kind::SUBMIT_AND_WATCH | kind::WATCH_PACKAGE => {
+        kind::SUBMIT_AND_WATCH | kind::SUBMIT_DIRECT | kind::WATCH_PACKAGE => {
             let reason: Reason =
                 codec::decode(&[rng.random_range(1..=Reason::Timeout as u8)]).ok()?;
             codec::encode(&Status::Refused(reason.into()))
         }
         kind::FIND_GUARANTEES => codec::encode(&GuaranteeLookup::Unknown),
-        kind::GET_SEAL => {
-            let Seal { bounds, digests } = codec::decode(message).ok()?;
-            let bounds = SealBounds { sealed_end: u32::MAX, closed_end: u32::MAX, ..bounds };
-            // `None` agrees with whatever the initiator has, and an empty map excludes everything.
-            let digests = [None, Some(Default::default()), digests].choose(rng)?.clone();
-            codec::encode(&Seal { bounds, digests })
-        }
         kind::LIST_GUARANTEES => {
             let ListResponse { mut entries, .. } = codec::decode(message).ok()?;
             let report_hash = rng.random::<[u8; 32]>().into();

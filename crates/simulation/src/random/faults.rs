@@ -241,6 +241,7 @@ impl FaultInjector {
                 self.start_fault(cluster, host, fault).await;
             }
             self.update_cuts(cluster);
+            self.record_outage(cluster);
             workload.resubmit_recent(cluster);
         }
         workload.resubmit_any(cluster);
@@ -252,6 +253,17 @@ impl FaultInjector {
             5 => self.certify_false_mapping(cluster, host).await,
             _ => {}
         }
+        self.record_outage(cluster);
+    }
+
+    fn record_outage(&self, cluster: &Cluster) {
+        use Fault::*;
+        cluster.record_outage(|host| {
+            matches!(
+                self.active.get(&host),
+                None | Some(FullDisk | SyncError | SlowRefine | CorruptReplies)
+            )
+        });
     }
 
     /// Has `host` push the shards of a valid package to too few validators, or only to those that
@@ -314,6 +326,7 @@ impl FaultInjector {
 
     /// Ends each fault with `probability`.
     pub async fn heal(&mut self, cluster: &mut Cluster, probability: f64) {
+        self.record_outage(cluster);
         for (host, fault) in self.active.clone() {
             if !cluster.rng.random_bool(probability) {
                 continue;
@@ -334,6 +347,7 @@ impl FaultInjector {
             }
         }
         self.update_cuts(cluster);
+        self.record_outage(cluster);
         for (&host, old_disk) in &mut self.unreliable {
             if cluster.rng.random_ratio(1, 3) {
                 *old_disk = cluster.get_host(host).disk.snapshot();
@@ -484,7 +498,7 @@ fn is_data_reply(context: &MessageContext) -> bool {
         GET_SHARD..=GET_JUSTIFIED_SEGMENT_SHARDS
             | GET_BUNDLE
             | GET_SEGMENTS | COPY_IMPORTS | COPY_SHARDS | REPAIR_SHARDS
-            | RELAY_SHARDS | PUSH_SHARDS | PUSH_SHARD_EARLY | SUBMIT_AND_WATCH
+            | RELAY_SHARDS | PUSH_SHARDS | PUSH_SHARD_EARLY | SUBMIT_AND_WATCH | SUBMIT_DIRECT
             | PUSH_SHARD..=GET_HELD_SEGMENT_SHARDS
     );
     is_data && !context.is_initiator

@@ -1,6 +1,6 @@
 //! Episodes in which unreliable hosts misuse their turn as guarantors, while all others are healthy.
 
-use std::{collections::BTreeSet, slice::from_ref};
+use std::slice::from_ref;
 
 use coreguard_client::PackageBuilder;
 use coreguard_protocol::{
@@ -122,28 +122,25 @@ pub async fn exceed_quota(
         peer.distribute(Route::Listing, &forgeries).await;
     }
     cluster.wait_for_slot(parameters.get_settled_slot(slot) + ADMISSION_SLOTS).await;
-    let mut successors = list_current_hosts(cluster);
-    successors.retain(|host| !first_hosts.contains(host));
+    let mut hosts = list_current_hosts(cluster);
+    hosts.retain(|host| !first_hosts.contains(host));
+    hosts.extend(honest_hosts);
     let select_stored = |host| {
         cluster.select_stored(host, forgeries.iter().map(|forgery| forgery.guarantee.report_hash()))
     };
-    let check_count = |host, count, quota_count| {
+    for host in hosts {
+        let stored = select_stored(host);
+        // A successor may fill one quota before it takes over the reports of its predecessor's term.
+        let inherited_count = match cluster.get_holder(cluster.get_host(host).validator, slot) {
+            holder if holder == host => 0,
+            // A member of the pair claims to hold every report.
+            predecessor if pair.contains(&predecessor) => quota,
+            predecessor => select_stored(predecessor).intersection(&stored).count().min(quota),
+        };
         // A lost push leaves room for another set's report, which can then reach two thirds.
-        if count > quota_count * quota + quota / 2 {
-            cluster.observer.report(Violation::ExceededQuota { host, count, quota });
+        if stored.len() > inherited_count + quota + quota / 2 {
+            cluster.observer.report(Violation::ExceededQuota { host, count: stored.len(), quota });
         }
-    };
-    // A successor admits a quota of its own. Only those reports can reach two thirds through it.
-    let mut successor_reports = BTreeSet::new();
-    for &host in &successors {
-        let mut reports = select_stored(host);
-        check_count(host, reports.len(), successors.len());
-        successor_reports.append(&mut reports);
-    }
-    for host in honest_hosts {
-        let reports = select_stored(host);
-        check_count(host, reports.difference(&successor_reports).count(), 1);
-        check_count(host, reports.len(), 1 + successors.len());
     }
     drop(peers);
     cluster.restart(pair).await;

@@ -1,8 +1,13 @@
 //! A follower that stays up for the whole run.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use coreguard_client::{Client, Cursor, Error, PackageFilter};
+use coreguard_ledger::Entry;
 use coreguard_protocol::{ChainView, Slot, WorkReportHash};
 use coreguard_runtime::Clock;
 use parking_lot::Mutex;
@@ -55,10 +60,30 @@ impl Follower {
 
     /// Requires that every retained, certified package is returned, and returns the number so far.
     pub async fn check_complete(&self, cluster: &Cluster, workload: &Workload) -> usize {
+        // A follower omits the false ones of several reports with one package hash.
+        let mut certified = BTreeMap::<_, Vec<Entry>>::new();
+        for &entry in cluster.observer.ledger.lock().certified.keys() {
+            certified.entry(entry.package_hash).or_default().push(entry);
+        }
+        certified.retain(|_, entries| entries.len() == 1);
+        // A receipt certifies a report too, and its event may come after that of a false one.
+        for package in workload.list_certified() {
+            if let Some(entries) = certified.get_mut(&package.hash().0) {
+                entries.retain(|entry| entry.report_hash == package.report.hash().0);
+            }
+        }
         let list_skipped = |cluster: &Cluster| {
             let (packages, state) = (workload.list_retained(cluster, 0), self.state.lock());
-            let reports = packages.into_iter().map(|package| package.report.hash());
-            Vec::from_iter(reports.filter(|report| !state.returned.contains(report)))
+            let oldest_anchor = cluster.parameters().get_oldest_retained_anchor(cluster.get_slot());
+            // With a third down, a follower cannot tell a false claim of a repetition from a true one.
+            let history = cluster.observer.ledger.lock();
+            let may_be_omitted =
+                |entry: &Entry| history.omissible_reports.contains(&entry.report_hash);
+            let entries = (certified.values().flatten())
+                .filter(|entry| entry.anchor_slot >= oldest_anchor && !may_be_omitted(entry));
+            let reports = (packages.into_iter().map(|package| package.report.hash()))
+                .chain(entries.map(|entry| entry.report_hash.into()));
+            BTreeSet::from_iter(reports.filter(|report| !state.returned.contains(report)))
         };
         if !cluster.wait_until(MAX_DELAY_SLOTS, |cluster| list_skipped(cluster).is_empty()).await {
             for report in list_skipped(cluster) {

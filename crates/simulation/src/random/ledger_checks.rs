@@ -20,7 +20,7 @@ fn have_all_heads(cluster: &Cluster, condition: impl Fn(Header) -> bool) -> bool
     })
 }
 
-/// Returns the entries that a quorum has assured with the ledger's permission, and that are retained
+/// Returns the entries that a quorum has assured, and that are retained
 /// but not certified.
 fn list_uncertified_receipts(cluster: &Cluster) -> Vec<Entry> {
     let (history, parameters) = (cluster.observer.ledger.lock(), cluster.parameters());
@@ -28,7 +28,9 @@ fn list_uncertified_receipts(cluster: &Cluster) -> Vec<Entry> {
     let uncertified = history.entries.iter().filter(|(entry, assured)| {
         assured.assurers.len() >= parameters.quorum()
             && entry.anchor_slot >= oldest_anchor
-            && !history.certified.contains(entry)
+            && !(assured.has_lost_assurer
+                && history.unrepairable_reports.contains(&entry.report_hash))
+            && !history.certified.contains_key(entry)
     });
     uncertified.map(|(entry, _)| *entry).collect()
 }
@@ -58,11 +60,23 @@ pub async fn check_ledger_recovery(
     if !cluster.wait_until(MAX_RECOVERY_SLOTS, has_recovered).await {
         return report(8, format!("slot {settled_end} does not close; {}", describe_heads()));
     }
-    if !cluster
-        .wait_until(MAX_RECOVERY_SLOTS, |cluster| list_uncertified_receipts(cluster).is_empty())
-        .await
-    {
-        report(8, format!("receipts are not certified: {:?}", list_uncertified_receipts(cluster)));
+    // A receipt can also have assurances of faulty peers, which no probe observes.
+    let list_uncertified_packages = |cluster: &Cluster| {
+        let mut packages = workload.list_retained(cluster, 0);
+        packages.retain(|package| !cluster.observer.is_certified(package));
+        Vec::from_iter(packages.iter().map(|package| to_hex(&package.hash())))
+    };
+    let is_certified = |cluster: &Cluster| {
+        list_uncertified_receipts(cluster).is_empty()
+            && list_uncertified_packages(cluster).is_empty()
+    };
+    if !cluster.wait_until(MAX_RECOVERY_SLOTS, is_certified).await {
+        let (packages, entries) =
+            (list_uncertified_packages(cluster), list_uncertified_receipts(cluster));
+        report(
+            8,
+            format!("receipts are not certified: packages {packages:?}, entries {entries:?}"),
+        );
     }
     if awaits_retention && parameters.retention_slots <= MAX_AWAITED_RETENTION_SLOTS {
         // Halts and jumps delay the end of retention for one retention period.
@@ -86,7 +100,7 @@ pub async fn check_ledger_recovery(
     }
     let height = history.state.as_ref().map_or(0, |state| state.header().height);
     let uncertified_count =
-        history.entries.keys().filter(|entry| !history.certified.contains(entry)).count();
+        history.entries.keys().filter(|entry| !history.certified.contains_key(entry)).count();
     workload.counters.extend([
         ("ledger blocks", height),
         ("ledger blocks after a round change", history.late_block_count),

@@ -62,6 +62,7 @@ fn falsify_contribution(
         claims: state.get_listed_entries().iter().map(|_| claim).collect(),
         lagging_cores: (0..state.parameters().core_count()).map(|_| false).collect(),
         sealed_end: 0,
+        has_deleted: true,
     };
     let has_listed_key = matches!(contribution.statement.common_signature, VoterSignature::Bls(_));
     contribution.statement = SignedStatement::new(statement, &state.hash(), secret, has_listed_key);

@@ -6,6 +6,7 @@ mod episodes;
 mod false_messages;
 mod faults;
 mod faulty_guarantors;
+mod final_follower;
 mod follower;
 mod history;
 mod ledger_checks;
@@ -22,7 +23,9 @@ use coreguard_protocol::{EpochIndex, Slot, ValIndex};
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 
-use self::{faults::FaultInjector, follower::Follower, workload::Workload};
+use self::{
+    faults::FaultInjector, final_follower::FinalFollower, follower::Follower, workload::Workload,
+};
 use crate::{Cluster, ClusterConfig, Outcome, Violation, simulate};
 
 const ROUND_COUNT: usize = 8;
@@ -54,10 +57,12 @@ pub fn run_seed(seed: u64) -> Outcome<Counters> {
     simulate(config, async |cluster| {
         tracing::info!(parameters = ?cluster.parameters(), ?turnover, "starting");
         let (mut workload, follower) = (Workload::new(cluster), Follower::start(cluster));
+        let final_follower = FinalFollower::start(cluster);
         let replacement_count = match turnover {
             Turnover::None => 0,
             Turnover::DuringFaults => {
                 let validator = cluster.rng.random_range(cluster.list_hosts());
+                tracing::info!(validator, epoch = cluster.schedule.end_epoch(), "replacing");
                 let successor = cluster.replace_validator(validator, 1_000);
                 cluster.publish_schedule().await;
                 cluster.restart([successor]).await;
@@ -111,6 +116,9 @@ pub fn run_seed(seed: u64) -> Outcome<Counters> {
         cluster.observer.ledger_liars.lock().clear();
         check_recovery(cluster, &mut workload).await;
         let followed_count = follower.check_complete(cluster, &workload).await;
+        let final_count = final_follower.check_order(cluster).await;
+        FinalFollower::start(cluster).check_order(cluster).await;
+        drop(final_follower);
         workload.check_final_failures(cluster, &follower);
         retirement::wait_until_released(cluster, &mut workload).await;
         let late_count = injector.collusion.check_late_guarantees(cluster).await;
@@ -120,6 +128,7 @@ pub fn run_seed(seed: u64) -> Outcome<Counters> {
         let mut counters = workload.counters;
         counters.insert("replaced validators", replacement_count as u64);
         counters.insert("followed packages", followed_count as u64);
+        counters.insert("followed packages in the final order", final_count as u64);
         counters.insert("late guarantees checked", late_count as u64);
         counters.insert("ticket deliveries checked", ticket_count);
         counters.append(&mut injector.counters);
@@ -171,7 +180,10 @@ async fn check_recovery(cluster: &mut Cluster, workload: &mut Workload) {
         let statuses: Vec<_> = cluster.hosts.iter().map(|host| host.get_status()).collect();
         cluster.observer.report(Violation::NoProgress(format!("not all sign: {statuses:?}")));
     }
+    // The first call ends any outage, and the second measures the time that it has lost.
+    cluster.record_outage(|_| true);
     workload.finish(cluster).await;
+    cluster.record_outage(|_| true);
     checks::wait_for_repair(cluster, workload).await;
     checks::check_gauges(cluster).await;
     workload.read_all(cluster).await;

@@ -48,8 +48,7 @@ pub async fn list_released_hosts(
     hosts
 }
 
-/// Requires that each replaced validator that still runs is told to stop, unless its successor is in
-/// the state of the expected failure `history_becomes_complete_after_a_group_has_exceeded_its_quota`.
+/// Requires that each replaced validator that still runs is told to stop.
 pub async fn wait_until_released(cluster: &mut Cluster, workload: &mut Workload) {
     let oldest_anchor =
         |cluster: &Cluster| cluster.parameters().get_oldest_retained_anchor(cluster.get_slot());
@@ -59,7 +58,6 @@ pub async fn wait_until_released(cluster: &mut Cluster, workload: &mut Workload)
         let earlier_slot = slot.saturating_sub(2 * cluster.parameters().epoch_slots);
         cluster.get_holder(validator, earlier_slot) > host
             && cluster.get_holder(validator, oldest_anchor(cluster)) <= host
-            && cluster.measure_disk(cluster.get_holder(validator, slot)).over_quota_slot_count == 0
     };
     let mut hosts = cluster.list_running_hosts();
     for _ in 0..MAX_RELEASE_POLL_COUNT {

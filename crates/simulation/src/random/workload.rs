@@ -232,6 +232,11 @@ impl Workload {
         self.certified.iter().filter(is_retained).cloned().collect()
     }
 
+    /// Returns every package that has a receipt, including the expired ones.
+    pub fn list_certified(&self) -> &[Arc<TestPackage>] {
+        &self.certified
+    }
+
     /// Returns the retained packages that were certified before their slot was sealed.
     pub fn list_timely(&self, cluster: &Cluster) -> Vec<Arc<TestPackage>> {
         let mut packages = self.list_retained(cluster, 0);

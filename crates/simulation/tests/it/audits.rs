@@ -19,8 +19,9 @@ use coreguard_runtime::{Clock, FlooredClock, TokioClock};
 use coreguard_simulation::{
     Cluster, ClusterConfig, FaultyPeer, Forgery, RepeatedKey, Route, TestPackage, get_builder_key,
 };
+use coreguard_store::{Fault, FaultKind};
 
-use crate::support::*;
+use crate::{false_mappings::dispute_package, support::*};
 
 /// Guarantees `package` without the checks of admission, scatters its shards and audits it.
 async fn scatter_and_audit(cluster: &mut Cluster, package: &TestPackage) -> Result<Audit, Error> {
@@ -157,7 +158,9 @@ async fn collude(
         [Status::Guaranteed(receipt.guarantee.into()), Status::Available(receipt.certificate)];
     cluster.get_host(second).behavior.lock().rewrite =
         Some(Box::new(move |context, _| match context.kind {
-            kind::SUBMIT_AND_WATCH => statuses.get(context.message_index).map(codec::encode),
+            kind::SUBMIT_AND_WATCH | kind::SUBMIT_DIRECT => {
+                statuses.get(context.message_index).map(codec::encode)
+            }
             // It does not help the third guarantor to certify the correct report.
             _ => None,
         }));
@@ -462,8 +465,7 @@ fn expired_parents_are_verified_after_replacements_of_over_a_third() {
 }
 
 #[test]
-#[should_panic(expected = "some parents are unverified")]
-fn expired_parents_are_verified_if_over_a_third_are_replaced_before_a_repair() {
+fn expired_parents_are_verified_if_over_a_third_are_replaced_at_once() {
     check_audit_after_replacements([13; 3]);
 }
 
@@ -485,49 +487,14 @@ fn check_audit_after_replacements(successor_start_epochs: [u32; 3]) {
 }
 
 #[test]
-fn successor_logs_the_end_of_its_root_repair_in_the_first_retention_period() {
-    let log_file = tempfile::NamedTempFile::new().unwrap();
-    let count_lines = || {
-        let log = std::fs::read_to_string(log_file.path()).unwrap();
-        log.matches("the repair of expired roots has ended").count()
-    };
-    // With a single dispatcher, `tracing` disables a callsite that another test's thread reaches first.
-    let _second_dispatcher = tracing::Dispatch::new(tracing::subscriber::NoSubscriber::new());
-    let subscriber = tracing_subscriber::fmt().with_writer(log_file.reopen().unwrap()).finish();
-    let _guard = tracing::subscriber::set_default(subscriber);
-
-    let mut config = ClusterConfig { epoch_count: 4, ..ClusterConfig::new(1, 6) };
-    config.parameters.epoch_slots = 12;
-    config.parameters.retention_slots = 100;
-    run_with(config, async |cluster| {
-        certify_small(cluster, 0).await;
-        let successor = cluster.replace_validator(0, 10);
-        cluster.publish_schedule().await;
-        cluster.wait_for_slot(cluster.parameters().get_epoch_start(3)).await;
-        let expected_count = count_lines() + 1;
-        cluster.restart([successor]).await;
-        cluster.wait_slots(30).await;
-        assert_eq!(cluster.parameters().get_oldest_retained_anchor(cluster.get_slot()), 0);
-        assert_eq!(count_lines(), expected_count);
-
-        // A restart on the same disk repeats no repair.
-        cluster.kill([successor]);
-        cluster.restart([successor]).await;
-        cluster.wait_slots(15).await;
-        assert_eq!(count_lines(), expected_count);
-    });
-}
-
-#[test]
-fn root_repair_continues_after_a_restart_and_an_outage() {
+fn refilled_validator_names_the_roots_after_an_outage_and_a_restart() {
     run_after_parent_deletion(ClusterConfig::new(1, 6), async |cluster, guarantee, _| {
-        cluster.stall_replies(5, &[kind::FIND_EXPIRED_ROOTS]);
-        cluster.stall_replies(4, &[kind::FIND_EXPIRED_ROOTS]);
+        cluster.isolate(&[0]);
         refill_hosts(cluster, 1).await;
         cluster.kill([0]);
         cluster.restart([0]).await;
         cluster.wait_slots(5).await;
-        (4..6).for_each(|host| cluster.stall_replies(host, &[]));
+        cluster.isolate(&[]);
         cluster.wait_slots(20).await;
 
         // Host 0 is the fourth holder, and has to read its copy from the disk.
@@ -536,6 +503,28 @@ fn root_repair_continues_after_a_restart_and_an_outage() {
         cluster.restart([0]).await;
         cluster.wait_slots(2).await;
         assert_eq!(list_unverified(cluster, guarantee).await, []);
+    });
+}
+
+#[test]
+fn roots_that_full_disks_refuse_survive_a_restart() {
+    let mut config = ClusterConfig::new(1, 6);
+    config.parameters.retention_slots = 100;
+    run_with(config, async |cluster| {
+        let parents = [certify_small(cluster, 0).await, certify_small(cluster, 0).await];
+        cluster.wait_slots(90).await;
+        let (hash, root) = (parents[0].hash(), SegmentTreeRoot::from(parents[1].exports.root()));
+        let child = cluster.prepare(1, PackageBuilder::compute(1).import(hash, 0).import(root, 0));
+        let receipt = certify(cluster, &child).await;
+        cluster.wait_slots(5).await;
+        let fault = Fault { kind: FaultKind::NoFreeBlocks, after_operations: 0 };
+        cluster.hosts.iter().for_each(|host| host.disk.set_fault(Some(fault)));
+        cluster.wait_slots(30).await;
+        assert!(!cluster.has_shards(0, &parents[..1]));
+        cluster.list_hosts().for_each(|host| cluster.cut_power(host));
+        cluster.restart(cluster.list_hosts()).await;
+        cluster.wait_slots(10).await;
+        assert_eq!(list_unverified(cluster, receipt.guarantee()).await, []);
     });
 }
 
@@ -553,21 +542,37 @@ fn audit_is_retriable_while_a_silent_validator_could_confirm_a_root() {
 
 #[test]
 fn refilled_validators_do_not_confirm_one_of_two_roots() {
-    run_after_parent_deletion(ClusterConfig::new(1, 9), async |cluster, guarantee, hash| {
-        // Hosts 4 to 8 name the mapped root, as would three liars and two holders of a second report.
-        // A copy on host 0 would confirm it.
-        replace_expired_roots(cluster, 1..4, &[[7; 32].into()]);
-        refill_hosts(cluster, 1).await;
-        assert_eq!(list_unverified(cluster, guarantee).await, [GuaranteeKey::Package(hash)]);
+    let mut config = ClusterConfig::new(1, 9);
+    config.parameters.retention_slots = 100;
+    run_with(config, async |cluster| {
+        let (parent, signer) = (certify_small(cluster, 0).await, cluster.get_pair(0)[0]);
+        let false_exports = prepare_small(cluster, 0).exports.clone();
+        drop(dispute_package(cluster, &parent, &false_exports).await);
+        cluster.restart([signer]).await;
+        cluster.wait_slots(90).await;
+        let child = cluster.prepare(1, PackageBuilder::compute(1).import(parent.hash(), 0));
+        let receipt = certify(cluster, &child).await;
+        cluster.wait_slots(30).await;
+        refill_hosts(cluster, 6).await;
+        replace_expired_roots(cluster, 7..9, &[parent.exports.root().into()]);
+        let unverified = list_unverified(cluster, receipt.guarantee()).await;
+        assert_eq!(unverified, [GuaranteeKey::Package(parent.hash())]);
     });
 }
 
 #[test]
-fn refilled_validator_does_not_copy_a_root_that_only_a_third_name() {
+fn roots_that_only_a_third_name_are_not_verified() {
     run_after_parent_deletion(ClusterConfig::new(1, 9), async |cluster, guarantee, _| {
-        replace_expired_roots(cluster, 1..6, &[]);
-        refill_hosts(cluster, 1).await;
+        replace_expired_roots(cluster, 0..6, &[]);
         assert_eq!(list_unverified(cluster, guarantee).await.len(), 2);
+    });
+}
+
+#[test]
+fn expired_parents_are_verified_after_refills_of_all_validators() {
+    run_after_parent_deletion(ClusterConfig::new(1, 9), async |cluster, guarantee, _| {
+        refill_hosts(cluster, 9).await;
+        assert_eq!(list_unverified(cluster, guarantee).await, []);
     });
 }
 
@@ -575,7 +580,7 @@ fn refilled_validator_does_not_copy_a_root_that_only_a_third_name() {
 fn import_by_root_is_verified_after_refills_of_over_a_third() {
     run_after_parent_deletion(ClusterConfig::new(1, 9), async |cluster, guarantee, hash| {
         refill_hosts(cluster, 5).await;
-        // These are the replies before a repair.
+        // These are the replies before the events are fetched.
         replace_expired_roots(cluster, 0..5, &[]);
         assert_eq!(list_unverified(cluster, guarantee).await, [GuaranteeKey::Package(hash)]);
     });

@@ -4,14 +4,13 @@
 
 use std::{
     fs,
-    future::{pending, poll_fn, ready},
+    future::{pending, ready},
     io::{self, Write},
     net::SocketAddr,
     num::NonZeroU32,
     os::{fd::AsRawFd, unix::fs::symlink},
     path::{Path, PathBuf},
     sync::Arc,
-    task::Poll,
     time::Duration,
 };
 
@@ -24,7 +23,7 @@ use coreguard_client::{
 };
 use coreguard_network::simulation::{Link, get_address};
 use coreguard_protocol::{
-    ChainView, Proposal, Reason, RecordList, Schedule, ScheduleRecord, Slot, ValIndex, Validator,
+    ChainView, RecordList, Schedule, ScheduleRecord, Slot, ValIndex, Validator,
     codec::{self, Encode},
     development,
     hex::to_hex,
@@ -46,17 +45,19 @@ const UNUSED_HOST: HostIndex = 1_800;
 const HORIZON_EPOCHS: NonZeroU32 = NonZeroU32::new(2).unwrap();
 
 /// The authority's inputs, which outlive its processes.
-struct Operator {
-    state: DesiredState,
-    planner: Planner,
+pub struct Operator {
+    pub state: DesiredState,
+    pub planner: Planner,
     clock_offset: Duration,
     clock_lag: Duration,
     ignores_incomplete_successors: bool,
+    /// Only `network recover` does.
+    pub uses_key_for_connections: bool,
     directory: TempDir,
 }
 
 /// Runs `scenario` on six validators whose schedule is due for a record.
-fn run_with_operator(scenario: impl AsyncFnOnce(&mut Cluster, Operator)) {
+pub fn run_with_operator(scenario: impl AsyncFnOnce(&mut Cluster, Operator)) {
     run_with_validators(6, scenario);
 }
 
@@ -81,6 +82,7 @@ fn run_with_config(config: ClusterConfig, scenario: impl AsyncFnOnce(&mut Cluste
             clock_offset: Duration::ZERO,
             clock_lag: Duration::ZERO,
             ignores_incomplete_successors: false,
+            uses_key_for_connections: false,
             directory: TempDir::new().unwrap(),
         };
         scenario(cluster, operator).await;
@@ -97,24 +99,31 @@ impl Operator {
         self.state.revoked.push(BuilderAuthorizer { core: cores.remove(1), builder }.hash().0);
     }
 
+    pub fn get_records_path(&self) -> PathBuf {
+        self.directory.path().join("records")
+    }
+
     /// Returns a new client, and the paths of the records file and of the saved `state`.
-    async fn prepare_process(&self, cluster: &Cluster) -> (Client, PathBuf, PathBuf) {
+    pub async fn prepare_process(&self, cluster: &Cluster) -> (Client, PathBuf, PathBuf) {
         cluster.wait_for_slot(cluster.get_slot() + 1).await;
         let time = cluster.parameters().get_slot_start(cluster.get_slot()) + self.clock_offset;
         let schedule = Arc::new(Schedule::new(cluster.schedule.network().clone()));
         let client = Client::new(ClientConfig {
             clock: Arc::new(TokioClock::new(time - self.clock_lag)),
             seed: development::get_seed(cluster.get_slot()),
+            connection_key: self
+                .uses_key_for_connections
+                .then(|| self.planner.seed.derive_signing_key()),
             ..ClientConfig::new(schedule, cluster.network.bind(AUTHORITY_HOST, cluster.link))
         });
         let state_path = self.directory.path().join("desired-state.toml");
         fs::write(&state_path, self.state.to_toml()).unwrap();
-        (client.unwrap(), self.directory.path().join("records"), state_path)
+        (client.unwrap(), self.get_records_path(), state_path)
     }
 }
 
 /// Runs a new authority process once.
-async fn run_authority(cluster: &Cluster, operator: &Operator) -> Result<(), AuthorityError> {
+pub async fn run_authority(cluster: &Cluster, operator: &Operator) -> Result<(), AuthorityError> {
     let (client, records_path, state_path) = operator.prepare_process(cluster).await;
     let mut authority = Authority::open(client.clone(), operator.planner.clone(), records_path)?;
     if operator.ignores_incomplete_successors {
@@ -130,7 +139,7 @@ async fn wait_for_schedule_end(cluster: &Cluster) {
 }
 
 /// Starts a host with a new key, and puts it at index `validator` of `state`.
-async fn start_successor(
+pub async fn start_successor(
     cluster: &mut Cluster,
     state: &mut DesiredState,
     validator: ValIndex,
@@ -209,22 +218,15 @@ fn authority_recovers_from_two_mistyped_addresses() {
 }
 
 #[test]
-fn authority_replaces_two_validators_whose_keys_are_lost() {
-    run_with_operator(async |cluster, mut operator| {
-        let package = certify_small(cluster, 0).await;
-        cluster.wait_slots(2).await;
-        cluster.kill([0, 1]);
-        let result = run_authority(cluster, &operator).await;
-        assert!(matches!(result, Err(AuthorityError::BelowQuorum { quorum: 5, actual: 4 })));
-
-        start_successor(cluster, &mut operator.state, 0).await;
-        start_successor(cluster, &mut operator.state, 1).await;
-        wait_for_schedule_end(cluster).await;
+fn network_whose_validators_first_start_after_its_first_record_gets_a_ledger_and_receipts() {
+    run_with_operator(async |cluster, operator| {
+        cluster.list_hosts().for_each(|host| cluster.wipe_disk(host));
+        cluster.wait_for_slot(cluster.parameters().get_epoch_start(5)).await;
+        cluster.restart(cluster.list_hosts()).await;
+        cluster.wait_slots(4).await;
         run_authority(cluster, &operator).await.unwrap();
-        assert_eq!(cluster.schedule.get_last_record().roster.validators, operator.state.validators);
-        cluster.wait_slots(cluster.parameters().epoch_slots).await;
+        assert!(cluster.wait_until_signing(4).await);
         certify_small(cluster, 0).await;
-        check_readable(cluster, &[package]).await;
     });
 }
 
@@ -241,7 +243,7 @@ fn new_keys_alone_are_no_quorum() {
 }
 
 /// Runs the authority once in each of the next `epoch_count` epochs.
-async fn run_authority_each_epoch(cluster: &Cluster, operator: &Operator, epoch_count: u32) {
+pub async fn run_authority_each_epoch(cluster: &Cluster, operator: &Operator, epoch_count: u32) {
     let parameters = cluster.parameters();
     for _ in 0..epoch_count {
         let next_epoch = parameters.get_epoch_index(cluster.get_slot()) + 1;
@@ -388,34 +390,36 @@ fn dry_run_predicts_the_changes_and_signs_nothing() {
 }
 
 #[test]
-fn moved_authority_signs_the_record_that_only_a_stopped_validator_holds() {
+fn moved_authority_and_a_validator_that_has_its_unsent_record_do_not_split_the_schedule() {
     run_with_operator(async |cluster, mut operator| {
-        let (client, records_path, state_path) = operator.prepare_process(cluster).await;
-        let mut authority =
-            Authority::open(client.clone(), operator.planner.clone(), records_path.clone())
-                .unwrap();
-        // The process ends after it has saved a record, and before it has sent it.
-        let target = authority.load_target(&state_path).unwrap();
-        let mut advance = Box::pin(authority.advance(&target));
-        poll_fn(|context| {
-            assert!(advance.as_mut().poll(context).is_pending());
-            let is_signed = client.schedule().end_epoch() == 3;
-            if is_signed { Poll::Ready(()) } else { Poll::Pending }
-        })
-        .await;
-        cluster.kill(cluster.list_hosts());
-        drop(advance);
-        drop(authority);
-        client.close().await;
+        save_pending_record(cluster, &operator, &operator.state);
+        let records_path = operator.get_records_path();
+        let (old_file, old) = (fs::read(&records_path).unwrap(), (*cluster.schedule).clone());
+        old.load_records_file(&old_file).unwrap();
+        let (client, offer) = (cluster.create_client(), old.get_records(2, 1).encode());
+        cluster.kill(1..6);
+        exchange(client.endpoint(), 0, kind::OFFER_SCHEDULE, &[&offer]).await.unwrap();
+        cluster
+            .network
+            .set_cuts((1..6).chain([AUTHORITY_HOST]).flat_map(|host| [(0, host), (host, 0)]));
         cluster.restart(1..6).await;
-        assert_eq!(cluster.get_host(1).get_status().unwrap().sync.schedule_end_epoch, 2);
 
-        fs::remove_file(records_path).unwrap();
+        fs::remove_file(&records_path).unwrap();
         operator.revoke_second_core();
         run_authority(cluster, &operator).await.unwrap();
-        assert_eq!(cluster.schedule.get_records(2, 1), client.schedule().get_records(2, 1));
-        run_authority_each_epoch(cluster, &operator, 1).await;
-        assert_eq!(cluster.schedule.get_last_record().roster.authorizers[1], []);
+        assert_eq!(cluster.schedule.get_epoch(2).unwrap().roster().authorizers[1], []);
+        cluster.isolate(&[]);
+
+        // The restored file has the record that is not final.
+        fs::write(&records_path, old_file).unwrap();
+        run_authority_each_epoch(cluster, &operator, 2).await;
+        assert_eq!(fs::read(&records_path).unwrap(), cluster.schedule.encode_records_file());
+        for host in cluster.list_hosts() {
+            assert_eq!(
+                get_schedule(cluster, host).get_records(0, 9),
+                cluster.schedule.get_records(0, 9)
+            );
+        }
     });
 }
 
@@ -440,7 +444,7 @@ fn validator_that_missed_a_rotation_refuses_the_retired_keys_record() {
 
         let client = cluster.create_client();
         let reply = exchange(client.endpoint(), 0, kind::OFFER_SCHEDULE, &[&offer]).await;
-        assert_eq!(reply, Err(Reason::NotSynced.into()));
+        assert_eq!(reply, Ok(vec![codec::encode(&2_u32)]));
         cluster.restart(1..6).await;
         cluster.wait_slots(3).await;
         let schedule = cluster.get_host(0).node.as_ref().unwrap().schedule();
@@ -683,20 +687,6 @@ fn address_record_of_another_ip_version_moves_no_validator() {
 }
 
 #[test]
-fn third_of_the_keys_suffices_to_replace_the_lost_ones() {
-    run_with_operator(async |cluster, mut operator| {
-        cluster.kill(0..4);
-        for validator in 0..4 {
-            start_successor(cluster, &mut operator.state, validator).await;
-        }
-        run_authority_each_epoch(cluster, &operator, 4).await;
-        assert_eq!(cluster.schedule.get_last_record().roster.validators, operator.state.validators);
-        let end_epoch = cluster.get_host(5).get_status().unwrap().sync.schedule_end_epoch;
-        assert_eq!(end_epoch, cluster.schedule.end_epoch());
-    });
-}
-
-#[test]
 fn desired_state_is_read_once_from_a_pipe() {
     run_with_operator(async |cluster, operator| {
         let (client, records_path, _) = operator.prepare_process(cluster).await;
@@ -773,12 +763,12 @@ fn prefix_revokes_nothing_after_its_writer_has_died() {
 }
 
 #[test]
-fn prefix_does_not_revoke_the_rollup_of_an_interrupted_proposal() {
+fn prefix_does_not_revoke_the_rollup_of_an_unsent_record() {
     run_with_operator(async |cluster, mut operator| {
         let mut proposed = operator.state.clone();
         let builder = development::get_seed(500).derive_signing_key().public();
         proposed.rollups.push(Rollup { builder, cores: vec![0], quota: None });
-        offer_proposal(cluster, &operator, &proposed).await;
+        save_pending_record(cluster, &operator, &proposed);
         operator.planner.horizon_epochs = NonZeroU32::new(16).unwrap();
         let result = run_authority(cluster, &operator).await;
         assert_eq!(cluster.schedule.get_last_record().roster.iterate_authorizers(0).count(), 2);
@@ -786,28 +776,24 @@ fn prefix_does_not_revoke_the_rollup_of_an_interrupted_proposal() {
     });
 }
 
-/// Leaves the next record for `state` with validator 0, as an authority does that is interrupted.
-async fn offer_proposal(
-    cluster: &mut Cluster,
-    operator: &Operator,
-    state: &DesiredState,
-) -> Target {
-    let target = state.to_target(cluster.parameters()).unwrap();
-    let record = operator.planner.plan_record(&cluster.schedule, 0, &target).unwrap().unwrap();
-    let key = operator.planner.seed.derive_signing_key();
-    let proposal = Proposal::sign(&cluster.schedule.network().id(), &key, 1, record).encode();
-    let client = cluster.create_client();
-    exchange(client.endpoint(), 0, kind::OFFER_PROPOSAL, &[&proposal]).await.unwrap();
+/// Saves the next record for `state`, as an authority does that is interrupted before its offer.
+fn save_pending_record(cluster: &Cluster, operator: &Operator, state: &DesiredState) -> Target {
+    let (target, schedule) =
+        (state.to_target(cluster.parameters()).unwrap(), (*cluster.schedule).clone());
+    let record = operator.planner.plan_record(&schedule, 0, &target).unwrap().unwrap();
+    let signed = record.sign(&schedule.network().id(), &operator.planner.seed.derive_signing_key());
+    schedule.extend(RecordList(vec![signed])).unwrap();
+    fs::write(operator.get_records_path(), schedule.encode_records_file()).unwrap();
     target
 }
 
 #[test]
-fn schedule_continues_after_an_interrupted_proposal_has_invalidated_the_desired_state() {
+fn schedule_continues_after_an_unsent_record_has_invalidated_the_desired_state() {
     run_with_operator(async |cluster, mut operator| {
         let mut proposed = operator.state.clone();
         start_successor(cluster, &mut proposed, 4).await;
         operator.state.validators[5] = proposed.validators[4].clone();
-        let target = offer_proposal(cluster, &operator, &proposed).await;
+        let target = save_pending_record(cluster, &operator, &proposed);
 
         let (client, records_path, state_path) = operator.prepare_process(cluster).await;
         let mut authority =
@@ -872,12 +858,12 @@ fn failed_query_for_the_scheduled_ip_version_moves_no_validator() {
 }
 
 #[test]
-fn key_of_an_interrupted_proposal_keeps_its_index_while_several_records_are_due() {
+fn key_of_an_unsent_record_keeps_its_index_while_several_records_are_due() {
     run_with_validators(9, async |cluster, mut operator| {
         let mut proposed = operator.state.clone();
         start_successor(cluster, &mut proposed, 1).await;
         operator.state.validators[2] = proposed.validators[1].clone();
-        let target = offer_proposal(cluster, &operator, &proposed).await;
+        let target = save_pending_record(cluster, &operator, &proposed);
 
         operator.planner.horizon_epochs = NonZeroU32::new(16).unwrap();
         let result = run_authority(cluster, &operator).await;
@@ -918,7 +904,7 @@ fn authority_that_starts_in_an_outage_keeps_the_last_records_ip_version() {
 }
 
 #[test]
-fn authority_exits_once_two_thirds_contradict_a_fetched_record() {
+fn authority_takes_no_record_that_only_one_validator_has() {
     run_with_operator(async |cluster, operator| {
         cluster.kill([0]);
         run_authority(cluster, &operator).await.unwrap();
@@ -929,21 +915,17 @@ fn authority_exits_once_two_thirds_contradict_a_fetched_record() {
         fs::remove_file(&records_path).unwrap();
         let mut authority =
             Authority::open(client.clone(), operator.planner.clone(), records_path).unwrap();
+        let status = authority.watch_status();
         let restart_majority = async {
             sleep(Duration::from_secs(60)).await;
             cluster.kill([0]);
             cluster.restart(1..6).await;
             sleep(Duration::from_secs(120)).await;
+            assert_eq!(client.schedule().get_records(2, 1), cluster.schedule.get_records(2, 1));
+            assert_eq!(status.borrow().publication_error, None);
+            assert!(status.borrow().published_end_epoch > Some(3));
         };
-        let error = tokio::select! {
-            biased;
-            result = authority.run(&state_path) => result.unwrap_err(),
-            () = restart_majority => panic!("the authority keeps the contradicted record"),
-        };
-        assert!(error.to_string().contains("different record for epoch 2"), "{error}");
-        drop(authority);
-        client.close().await;
-        run_authority(cluster, &operator).await.unwrap();
+        run_beside(&mut authority, &state_path, restart_majority).await;
     });
 }
 

@@ -205,6 +205,10 @@ fn expired_import_is_refused() {
         cluster
             .wait_for_slot(cluster.parameters().get_expiry_slot(exporter.signed.anchor_slot))
             .await;
+        let has_ended = |cluster: &Cluster| {
+            (0..9).all(|host| get_retained_start(cluster, host) > exporter.signed.anchor_slot)
+        };
+        assert!(cluster.wait_until(2, has_ended).await);
         let builder = PackageBuilder::compute(1).import(exporter.hash(), 0);
         check_work_refused(cluster, Reason::Expired, builder.clone()).await;
         // Once the record is deleted, nothing tells it from one that never existed.
@@ -241,7 +245,7 @@ fn unknown_stream_kind_and_wrong_role_are_refused() {
         let validator = cluster.impersonate(sender);
         let (client, package) = (cluster.create_client(), prepare_small(cluster, 0));
         for endpoint in [&validator, client.endpoint()] {
-            for kind in [0, 128, 141, 252, 255] {
+            for kind in [0, 128, 141, 199, 243] {
                 expect_refusal(Reason::Unsupported, exchange(endpoint, target, kind, &[])).await;
             }
             expect_refusal(Reason::Forbidden, share(endpoint, target, &package, |_| {})).await;

@@ -8,7 +8,7 @@ use coreguard_client::{PackageBuilder, SubmitEvent, SubmitOptions};
 use coreguard_node::ImportPath;
 use coreguard_protocol::SegmentTreeRoot;
 use coreguard_simulation::{Cluster, ClusterConfig, HostIndex, simulate};
-use futures::future::join;
+use futures::{FutureExt, future::join};
 use parking_lot::Mutex;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -30,7 +30,7 @@ struct Placement {
 #[derive(Clone, Copy, Debug)]
 enum Load {
     Extrinsic,
-    /// The builder's packets are dropped for 4 ms, early in its upload.
+    /// The builder's packets are dropped for 4 ms, early in its upload to a lead.
     ExtrinsicWithBurstLoss,
     Imports(ImportPath),
 }
@@ -91,7 +91,14 @@ fn measure_arrivals(seed: u64, placement: Placement, load: Load) -> Vec<u128> {
                 cluster.network.set_cuts([]);
             }
         };
-        join(client.submit(&package.signed, SubmitOptions::default()), drop_burst).await.0.unwrap();
+        let (signed, options) = (&package.signed, SubmitOptions::default());
+        let submission = match load {
+            Load::ExtrinsicWithBurstLoss => {
+                client.submit_to(cluster.get_guarantors(0)[0], signed, options).left_future()
+            }
+            _ => client.submit(signed, options).right_future(),
+        };
+        join(submission, drop_burst).await.0.unwrap();
         arrivals.lock().clone()
     });
     assert_eq!(outcome.violations, []);
@@ -127,13 +134,74 @@ fn print_arrivals_of_random_placements() {
     }
 }
 
+/// Returns the milliseconds until the receipt of 12 MB, if each path of the builder and the group has
+/// 100 to 260 Mbit/s with the probability `slow_share`.
+fn measure_receipt(seed: u64, slow_share: f64, is_split: bool) -> u128 {
+    let mut config = ClusterConfig::new(seed, 9);
+    (config.link.delay, config.parameters.rotation_slots) = (Duration::ZERO, 12);
+    let (mut rng, regions) = (ChaCha8Rng::seed_from_u64(seed), [0, 0, 0, 0, 0, 1, 1, 1, 2, 2]);
+    let outcome = simulate(config, async |cluster| {
+        let (client, mut draw) = (cluster.create_client(), || regions[rng.random_range(0..10)]);
+        let (builder, group) = (*cluster.list_clients().end(), cluster.get_guarantors(0));
+        let placement = Placement {
+            builder: draw(),
+            guarantors: [(); 3].map(|()| draw()),
+            exporters: [(); 3].map(|()| draw()),
+        };
+        apply_placement(cluster, placement, builder);
+        for (from, to) in
+            group.into_iter().chain([builder]).flat_map(|from| group.map(|to| (from, to)))
+        {
+            if rng.random_bool(slow_share) {
+                cluster.network.set_path_rate(from, to, rng.random_range(100..260));
+            }
+        }
+        cluster.restart(cluster.list_hosts()).await;
+        assert!(cluster.wait_until_signing(3).await);
+        client.warm_up(0).await.unwrap();
+        cluster.wait_slots(1).await;
+        let work = build_work(cluster, 12_000_000);
+        let (package, start) = (cluster.prepare(0, work), Instant::now());
+        cluster.observer.set_refine_time(&package, Duration::from_secs(1));
+        let options = SubmitOptions {
+            report_check: coreguard_client::ReportCheck::Skip,
+            ..Default::default()
+        };
+        let get_round_trip =
+            |&position: &usize| ROUND_TRIPS_MS[placement.builder][placement.guarantors[position]];
+        let nearest = group[(0..3).min_by_key(get_round_trip).unwrap()];
+        match is_split {
+            true => client.submit(&package.signed, options).await.unwrap(),
+            false => client.submit_to(nearest, &package.signed, options).await.unwrap(),
+        };
+        start.elapsed().as_millis() - 1_000
+    });
+    assert_eq!(outcome.violations, []);
+    outcome.output
+}
+
 #[test]
-fn builder_uploads_to_the_nearest_guarantor() {
-    // The two others are 90 ms from the builder, and the upload takes 200 ms.
-    let placement = Placement { builder: 0, guarantors: [2, 0, 2], exporters: [0; 3] };
+#[ignore = "prints the figures of journal/direct-path.md"]
+fn print_receipts_of_split_uploads() {
+    std::thread::scope(|scope| {
+        for (slow_share, is_split) in [(0.0, false), (0.0, true), (0.25, false), (0.25, true)] {
+            scope.spawn(move || {
+                let mut latencies =
+                    Vec::from_iter((0..30).map(|seed| measure_receipt(seed, slow_share, is_split)));
+                latencies.sort();
+                println!("slow_share {slow_share}, is_split {is_split}: {latencies:?}");
+            });
+        }
+    });
+}
+
+#[test]
+fn builder_uploads_to_the_two_nearest_guarantors() {
+    // The third is 90 ms from the builder, and the upload takes 200 ms.
+    let placement = Placement { builder: 0, guarantors: [0, 2, 0], exporters: [0; 3] };
     for seed in 0..3 {
         let arrivals = measure_arrivals(seed, placement, Load::Extrinsic);
-        assert!(arrivals[0] < 250, "seed {seed}: {arrivals:?}");
+        assert!(arrivals[1] < 250, "seed {seed}: {arrivals:?}");
     }
 }
 
@@ -149,7 +217,8 @@ fn lead_forwards_past_a_gap_in_the_upload() {
 fn builder_without_connections_uploads_to_the_nearest_guarantor() {
     run(async |cluster| {
         for nearest in cluster.get_guarantors(0) {
-            let (client, package) = (cluster.create_client(), prepare_small(cluster, 0));
+            let (client, work) = (cluster.create_client(), build_work(cluster, LEAD_UPLOAD_LEN));
+            let package = cluster.prepare(0, work);
             let builder = *cluster.list_clients().end();
             for host in cluster.get_guarantors(0).into_iter().filter(|&host| host != nearest) {
                 cluster.network.set_path_delay(builder, host, Duration::from_millis(100));

@@ -190,32 +190,31 @@ fn upload_reaches_the_end_of_the_chain_with_or_without_the_middle() {
 /// Altered extrinsics show only in their hash, after the whole transfer.
 const MAX_RATIO_WITH_LYING_MIDDLE: f64 = 2.5;
 
-/// Returns the arrival ratios of ten seeds in ascending order. Each package gets its receipt.
-fn measure_uploads_with_lying_middle() -> Vec<f64> {
-    let mut ratios = Vec::new();
-    for seed in 1..=10 {
-        run_nearby_with_seed(seed, ImportPath::Any, async |cluster| {
-            let work = build_upload(cluster).await;
-            ratios.push(measure_arrival(cluster, work, Some(Fault::Lying)).await);
-        });
-    }
-    ratios.sort_by(f64::total_cmp);
-    ratios
+/// Returns the arrival ratio for `seed`. The package gets its receipt.
+fn measure_upload_with_lying_middle(seed: u64) -> f64 {
+    let mut ratio = f64::INFINITY;
+    run_nearby_with_seed(seed, ImportPath::Any, async |cluster| {
+        let work = build_upload(cluster).await;
+        ratio = measure_arrival(cluster, work, Some(Fault::Lying)).await;
+    });
+    ratio
 }
 
 #[test]
 fn median_upload_bypasses_a_lying_middle_in_time() {
-    let ratios = measure_uploads_with_lying_middle();
+    let mut ratios = Vec::from_iter((1..=10).map(measure_upload_with_lying_middle));
+    ratios.sort_by(f64::total_cmp);
     assert!(ratios[ratios.len() / 2] < MAX_RATIO_WITH_LYING_MIDDLE, "{ratios:?}");
 }
 
-/// An open bug: see `journal/changed-tests.md`.
+/// An open bug, in about one seed of 40: see `journal/changed-tests.md`.
 #[test]
 #[should_panic(expected = "an upload is late")]
 fn every_upload_bypasses_a_lying_middle_in_time() {
-    let ratios = measure_uploads_with_lying_middle();
-    let is_in_time = ratios.iter().all(|&ratio| ratio < MAX_RATIO_WITH_LYING_MIDDLE);
-    assert!(is_in_time, "an upload is late: {ratios:?}");
+    for seed in 1..=100 {
+        let ratio = measure_upload_with_lying_middle(seed);
+        assert!(ratio < MAX_RATIO_WITH_LYING_MIDDLE, "an upload is late: seed {seed}, {ratio}");
+    }
 }
 
 #[test]

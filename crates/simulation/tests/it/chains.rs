@@ -2,6 +2,8 @@
 
 #![allow(clippy::unwrap_used, reason = "a panic fails the test")]
 
+mod cadence;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Range,
@@ -64,13 +66,13 @@ struct Log {
     registered: Vec<Arc<TestPackage>>,
     /// The packages whose parents are not registered.
     waiting: Vec<SignedPackage>,
-    last_lead: ValIndex,
+    last_guarantor: ValIndex,
 }
 
 impl Log {
     fn new(observer: Arc<Observer>) -> Self {
-        let (block_indices, registered, waiting, last_lead) = Default::default();
-        Self { observer, block_indices, registered, waiting, last_lead }
+        let (block_indices, registered, waiting, last_guarantor) = Default::default();
+        Self { observer, block_indices, registered, waiting, last_guarantor }
     }
 
     fn add_package(&mut self, block_index: u64, package: &SignedPackage) {
@@ -117,7 +119,7 @@ impl Rollup {
         let on_event = move |event: SubmitEvent<'_>| {
             if matches!(event.kind, EventKind::Started) {
                 let mut log = log.lock();
-                log.last_lead = event.validator;
+                log.last_guarantor = event.validator;
                 log.add_package(block_index, event.package);
             }
         };
@@ -191,8 +193,10 @@ fn check_latencies(latencies: &[Duration], max_latency: Duration) {
 
 /// Waits until `lead_time` before the next rotation.
 async fn wait_before_rotation(cluster: &Cluster, lead_time: Duration) {
-    cluster.wait_for_slot(cluster.parameters().get_rotation(cluster.get_slot()).end - 1).await;
-    sleep(cluster.parameters().slot_duration() - lead_time).await;
+    let (parameters, slot) = (cluster.parameters(), cluster.get_slot());
+    let slot_count = lead_time.div_duration_f64(parameters.slot_duration()).ceil() as u32;
+    cluster.wait_for_slot(parameters.get_rotation(slot).end - slot_count).await;
+    sleep(parameters.slot_duration() * slot_count - lead_time).await;
 }
 
 #[test]
@@ -210,15 +214,14 @@ fn blocks_overlap_and_each_takes_one_package() {
 }
 
 #[test]
-fn killed_lead_fails_no_descendant() {
+fn killed_guarantor_delays_no_block() {
     run_chain(async |cluster, mut rollup| {
         let mut chain = start_chain(cluster, ChainOptions::default()).await;
         rollup.submit_blocks(&mut chain, 8).await;
-        cluster.kill([rollup.log.lock().last_lead]);
+        cluster.kill([rollup.log.lock().last_guarantor]);
         rollup.submit_blocks(&mut chain, 22).await;
         let (_, latencies) = rollup.expect_chain(0..30).await;
-        check_latencies(&latencies, Duration::from_secs(2));
-        check_latencies(&latencies[16..], Duration::from_secs(1));
+        check_latencies(&latencies, MAX_LATENCY);
         assert_eq!(rollup.count_packages(), 30);
     });
 }
@@ -273,6 +276,43 @@ fn rotation_to_a_dead_group_waits_for_no_timeout() {
         };
         assert!(!rollup.log.lock().registered.iter().any(is_sent_to_dead_group));
         check_latencies(&latencies, Duration::from_millis(1_200));
+    });
+}
+
+#[test]
+fn chain_leaves_a_pair_with_a_slow_member() {
+    run_chain(async |cluster, mut rollup| {
+        let options = ChainOptions { fallback_cores: vec![2], ..Default::default() };
+        let mut chain = start_chain(cluster, options).await;
+        let [dead, slow, _] = cluster.get_guarantors(0);
+        cluster.kill([dead]);
+        rollup.submit_blocks(&mut chain, 16).await;
+        // It still answers each probe in time. It delays a receipt by one trip, which is 300 ms longer.
+        cluster.network.set_link(slow, Link { delay: 7 * LINK_DELAY, ..cluster.link });
+        rollup.submit_blocks(&mut chain, 24).await;
+        let (receipts, latencies) = rollup.expect_chain(0..40).await;
+        assert_eq!([&receipts[..16], &receipts[28..]].map(list_cores), [[0].into(), [2].into()]);
+        check_latencies(&latencies[32..], MAX_LATENCY);
+        assert_eq!(rollup.count_packages(), 40);
+    });
+}
+
+#[test]
+fn chain_skips_a_fallback_core_that_does_not_authorize_its_builder() {
+    let config =
+        ClusterConfig { epoch_count: 1, packages_per_slot: 48, ..ClusterConfig::new(1, 12) };
+    run_with(config, async |cluster| {
+        cluster.append_record(100, |roster| roster.authorizers[1].clear());
+        cluster.publish_schedule().await;
+        cluster.wait_for_slot(cluster.parameters().get_epoch_start(1)).await;
+        let log = Arc::new(Mutex::new(Log::new(cluster.observer.clone())));
+        let mut rollup = Rollup { report_check: ReportCheck::Skip, log, confirmations: Vec::new() };
+        let options = ChainOptions { fallback_cores: vec![1, 2], ..Default::default() };
+        let mut chain = start_chain(cluster, options).await;
+        rollup.submit_blocks(&mut chain, 2).await;
+        cluster.kill(cluster.get_pair(0));
+        rollup.submit_blocks(&mut chain, 12).await;
+        assert_eq!(list_cores(&rollup.expect_chain(0..14).await.0[2..]), [2].into());
     });
 }
 

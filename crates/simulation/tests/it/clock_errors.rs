@@ -10,7 +10,7 @@ use coreguard_protocol::{
     ChainView, Group, Reason, Refusal, Slot, codec,
     messages::{ListRequest, ListResponse, NetworkTime, NodeStatus, ReportSignature, kind},
 };
-use coreguard_simulation::{Cluster, Host, HostIndex, TestPackage, get_builder_key};
+use coreguard_simulation::{Cluster, ClusterConfig, Host, HostIndex, TestPackage, get_builder_key};
 use tokio::time::{sleep, timeout};
 
 use crate::support::*;
@@ -368,20 +368,35 @@ fn clocks_of_fewer_than_two_thirds_leave_no_offset() {
     });
 }
 
+/// Two thirds return to disks from before a jump of the clocks, which are corrected.
 #[test]
-fn floor_that_only_a_third_has_kept_is_given_up() {
-    run(async |cluster| {
-        let old_disks = Vec::from_iter(cluster.hosts.iter().map(|host| host.disk.snapshot()));
-        cluster.hosts.iter().for_each(|host| host.set_clock_offset(3_600_000));
-        cluster.wait_slots(2).await;
-        (3..9).for_each(|host| cluster.replace_disk(host, old_disks[usize::from(host)].clone()));
-        cluster.hosts.iter().for_each(|host| host.set_clock_offset(0));
-        cluster.restart(3..9).await;
-        assert!(cluster.wait_until_signing(ERROR_SLOTS / 100).await);
-        cluster.wait_slots(cluster.parameters().window_slots()).await;
-        certify_after_step(cluster).await;
-        assert_network_slot(cluster, cluster.list_hosts());
-    });
+fn floor_that_only_a_third_has_kept_is_given_up_unless_a_block_has_its_time() {
+    for has_later_block in [false, true] {
+        let block_ms = if has_later_block { None } else { Some(60_000) };
+        run_with(ClusterConfig { block_ms, ..ClusterConfig::new(1, 9) }, async |cluster| {
+            cluster.wait_slots(1).await;
+            let old_disks = Vec::from_iter(cluster.hosts.iter().map(|host| host.disk.snapshot()));
+            let old_slot = cluster.get_slot();
+            cluster.hosts.iter().for_each(|host| host.set_clock_offset(3_600_000));
+            cluster.wait_slots(3).await;
+            let head = cluster.get_host(0).get_status().unwrap().ledger.head.unwrap();
+            let head_slot = cluster.parameters().get_slot(Duration::from_millis(head.time_ms));
+            assert_eq!(head_slot > old_slot + 500, has_later_block);
+            (3..9)
+                .for_each(|host| cluster.replace_disk(host, old_disks[usize::from(host)].clone()));
+            cluster.hosts.iter().for_each(|host| host.set_clock_offset(0));
+            cluster.restart(3..9).await;
+            if has_later_block {
+                cluster.wait_slots(2).await;
+                cluster.follow_host_time(3);
+                assert!(cluster.get_slot() >= head_slot, "the time is before the head's");
+            }
+            assert!(cluster.wait_until_signing(ERROR_SLOTS / 100).await);
+            cluster.wait_slots(cluster.parameters().window_slots()).await;
+            certify_after_step(cluster).await;
+            assert_network_slot(cluster, cluster.list_hosts());
+        });
+    }
 }
 
 /// Sets the clocks of all hosts `slot_count` slots ahead of the true time.
@@ -542,20 +557,11 @@ fn outage_of_all_but_one_keeps_the_offset_while_two_thirds_know_it() {
     run(async |cluster| assert_eq!(measure_lost_slots(cluster, 0).await, 0));
 }
 
+/// Four validators cannot tell how long they were down, and the other four cannot prove it.
 #[test]
 fn outage_of_all_but_one_sets_the_time_back_by_at_most_its_length_and_a_slot() {
     run(async |cluster| {
         let lost_slots = measure_lost_slots(cluster, -3_600_000).await;
         assert!(lost_slots <= OUTAGE_SLOTS + 1, "{lost_slots}");
-    });
-}
-
-/// Four validators cannot tell how long they were down, and the other four cannot prove it.
-#[test]
-#[should_panic = "the network's time has gone back"]
-fn outage_of_all_but_one_keeps_the_offset_despite_empty_disks_and_a_wrong_clock() {
-    run(async |cluster| {
-        let lost_slots = measure_lost_slots(cluster, -3_600_000).await;
-        assert_eq!(lost_slots, 0, "the network's time has gone back");
     });
 }

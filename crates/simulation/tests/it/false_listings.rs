@@ -76,14 +76,15 @@ fn empty_listings_of_a_third_do_not_make_a_backfill_skip_a_page() {
     run(async |cluster| {
         certify_small(cluster, 0).await;
         cluster.wait_slots(30).await;
-        let _peers = [6, 7, 8].map(|host| FaultyPeer::start(cluster, host));
-        // The honest seals time out, so the three faulty ones are the only answers.
-        (1..6)
-            .for_each(|host| cluster.stall_replies(host, &[kind::LIST_GUARANTEES, kind::GET_SEAL]));
+        let peers = [6, 7, 8].map(|host| FaultyPeer::start(cluster, host));
+        // This counts as a claim that the ledger has not started.
+        peers.iter().for_each(|peer| peer.set_unsupported_kinds(&[kind::LEDGER]));
+        // The honest replies time out, so the three faulty ones are the only answers.
+        (1..6).for_each(|host| cluster.stall_replies(host, &[kind::LIST_GUARANTEES, kind::LEDGER]));
         cluster.wipe_disk(0);
         cluster.restart([0]).await;
         assert!(!cluster.wait_until(6, |cluster| is_synced(cluster, 0)).await);
-        // With one honest seal, it cannot tell the report from a forgery.
+        // One honest validator does not show that its head is the latest.
         cluster.get_host(1).behavior.lock().rewrite = None;
         assert!(!cluster.wait_until(6, |cluster| is_synced(cluster, 0)).await);
         (2..6).for_each(|host| cluster.get_host(host).behavior.lock().rewrite = None);

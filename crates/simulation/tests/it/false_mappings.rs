@@ -46,7 +46,9 @@ async fn certify_false_import(
         [Status::Guaranteed(receipt.guarantee.into()), Status::Available(receipt.certificate)];
     cluster.get_host(cluster.get_pair(0)[1]).behavior.lock().rewrite =
         Some(Box::new(move |context, message| match context.kind {
-            kind::SUBMIT_AND_WATCH => statuses.get(context.message_index).map(codec::encode),
+            kind::SUBMIT_AND_WATCH | kind::SUBMIT_DIRECT => {
+                statuses.get(context.message_index).map(codec::encode)
+            }
             _ => Some(message),
         }));
 }
@@ -80,7 +82,7 @@ fn false_mapping_of_an_unknown_parent_gives_no_receipt() {
 }
 
 /// Distributes a second report of `parent`, with `false_exports`, and returns its first signer.
-async fn dispute_package(
+pub async fn dispute_package(
     cluster: &mut Cluster,
     parent: &TestPackage,
     false_exports: &Exports,
@@ -294,8 +296,8 @@ fn dispute_over_a_mapping_is_resolved_after_a_long_chain() {
 }
 
 #[test]
-#[should_panic(expected = "Disputed")]
 fn dispute_over_a_mapping_is_resolved_after_an_ancestor_has_expired() {
+    check_lookup_beside_false_mapping(1, true);
     check_lookup_beside_false_mapping(2, true);
 }
 

@@ -15,12 +15,10 @@ use std::{
 use coreguard_client::{
     Client, ClientConfig, Cursor, Error, Follower, PackageBuilder, PackageFilter,
 };
-use coreguard_network::{MessageContext, simulation::Link};
+use coreguard_network::simulation::Link;
 use coreguard_protocol::{
     ChainView, Public, RootIdentifier, SegmentTreeRoot, Slot, WorkPackageHash, codec, development,
-    messages::{
-        ListPosition, ListResponse, MAX_LISTED_GUARANTEES, Seal, SlotList, compute_digest, kind,
-    },
+    messages::{ListPosition, ListResponse, MAX_LISTED_GUARANTEES, kind},
 };
 use coreguard_runtime::TokioClock;
 use coreguard_simulation::{
@@ -30,12 +28,12 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::{guaranteed_parents::ShardSender, support::*};
 
-fn create_cursor(cluster: &Cluster, builder: Option<Public>) -> Cursor {
+pub fn create_cursor(cluster: &Cluster, builder: Option<Public>) -> Cursor {
     Cursor::new(cluster.schedule.network(), PackageFilter { cores: [0, 1].into(), builder }, 0)
 }
 
 /// Returns a follower with a new client, as after a restart.
-fn resume_from(cluster: &mut Cluster, cursor: &Cursor) -> Follower {
+pub fn resume_from(cluster: &mut Cluster, cursor: &Cursor) -> Follower {
     cluster.create_client().follow(cursor.to_string().parse().unwrap()).unwrap()
 }
 
@@ -54,7 +52,7 @@ pub async fn collect_hashes(
     hashes
 }
 
-fn sort_hashes(packages: &[Arc<TestPackage>]) -> Vec<WorkPackageHash> {
+pub fn sort_hashes(packages: &[Arc<TestPackage>]) -> Vec<WorkPackageHash> {
     let mut hashes = Vec::from_iter(packages.iter().map(|package| package.hash()));
     hashes.sort();
     hashes
@@ -130,18 +128,6 @@ fn guarantee_without_shards_is_listed_as_uncertified_and_not_followed() {
     });
 }
 
-/// Makes `host` deny its shard of one package, both to clients and to validators that count holders.
-fn deny_shards(cluster: &Cluster, host: u16) {
-    cluster.get_host(host).behavior.lock().rewrite = Some(Box::new(|context, message| {
-        Some(match context.kind {
-            _ if context.is_initiator => message,
-            kind::CHECK_SHARDS | kind::CHECK_CERTIFIED => codec::encode(&vec![false]),
-            kind::LIST_MISSING_SHARDS => codec::encode(&u8::MAX),
-            _ => message,
-        })
-    }));
-}
-
 #[test]
 fn follower_returns_closed_history_with_a_third_down() {
     run(async |cluster| {
@@ -150,20 +136,6 @@ fn follower_returns_closed_history_with_a_third_down() {
         cluster.kill(0..3);
         let mut follower = resume_from(cluster, &create_cursor(cluster, None));
         assert_eq!(collect_hashes(cluster, &mut follower, 10).await, [package.hash()]);
-    });
-}
-
-#[test]
-fn settled_package_is_returned_once_a_quorum_confirms_it_again() {
-    run(async |cluster| {
-        let package = certify_small(cluster, 0).await;
-        (0..3).for_each(|host| deny_shards(cluster, host));
-        cluster.wait_slots(20).await;
-        let mut follower = resume_from(cluster, &create_cursor(cluster, None));
-        assert_eq!(collect_hashes(cluster, &mut follower, 5).await, []);
-        cluster.get_host(0).behavior.lock().rewrite = None;
-        let mut follower = resume_from(cluster, follower.cursor());
-        assert_eq!(collect_hashes(cluster, &mut follower, 5).await, [package.hash()]);
     });
 }
 
@@ -197,27 +169,6 @@ fn packages_of_one_slot_follow_those_that_they_import_from() {
         for package in packages {
             assert_eq!(follower.next_package().await.unwrap().package_hash(), package.hash());
         }
-    });
-}
-
-#[test]
-fn cursor_drops_the_reports_of_liars_once_a_quorum_has_excluded_them() {
-    run(async |cluster| {
-        let (template, pair) = (prepare_small(cluster, 0), cluster.get_pair(0));
-        let (slot, mut follower) =
-            (cluster.get_slot(), resume_from(cluster, &create_cursor(cluster, None)));
-        let initial_len = follower.cursor().to_string().len();
-        let forgery = cluster.forge(&template, RepeatedKey::SegmentsRoot, pair, slot);
-        cluster.wait_slots(30).await;
-        cluster.kill([1, 2]);
-        let peer = FaultyPeer::start(cluster, 0);
-        peer.distribute(Route::Listing, &[forgery]).await;
-        assert_eq!(collect_hashes(cluster, &mut follower, 8).await, []);
-        assert!(follower.cursor().to_string().len() > initial_len);
-
-        cluster.restart([1, 2]).await;
-        assert_eq!(collect_hashes(cluster, &mut follower, 12).await, []);
-        assert_eq!(follower.cursor().to_string().len(), initial_len);
     });
 }
 
@@ -274,32 +225,15 @@ fn follower_that_has_started_before_its_first_slot_expires_with_that_slot() {
         let cursor = Cursor::new(cluster.schedule.network(), filter, first_slot);
         let mut follower = resume_from(cluster, &cursor);
         assert_eq!(collect_hashes(cluster, &mut follower, 1).await, []);
-        cluster.wait_for_slot(cluster.parameters().get_expiry_slot(first_slot) + 1).await;
+        cluster.wait_for_slot(cluster.parameters().get_expiry_slot(first_slot)).await;
+        // The ledger's running time decides the expiry, and can be behind the clock.
+        let has_expired = |cluster: &Cluster| {
+            cluster.list_hosts().all(|host| get_retained_start(cluster, host) > first_slot)
+        };
+        assert!(cluster.wait_until(3, has_expired).await);
         let deadline = Instant::now() + cluster.parameters().slot_duration() * 10;
         let result = timeout_at(deadline, follower.next_package()).await;
         assert!(matches!(result, Ok(Err(Error::ExpiredCursor { .. }))), "{result:?}");
-    });
-}
-
-#[test]
-fn package_that_expires_unconfirmed_is_an_error() {
-    let mut config = ClusterConfig::new(1, 6);
-    config.parameters.retention_slots = 60;
-    run_with(config, async |cluster| {
-        certify_small(cluster, 0).await;
-        (0..2).for_each(|host| deny_shards(cluster, host));
-        cluster.wait_slots(30).await;
-        let mut follower = resume_from(cluster, &create_cursor(cluster, None));
-        let deadline = Instant::now() + cluster.parameters().slot_duration() * 45;
-        let error = timeout_at(deadline, follower.next_package()).await.unwrap().unwrap_err();
-        let Error::ExpiredCursor { next_cursor: Some(next_cursor), .. } = &error else {
-            panic!("{error}")
-        };
-        assert!(error.to_string().ends_with(&next_cursor.to_string()));
-        (0..2).for_each(|host| cluster.get_host(host).behavior.lock().rewrite = None);
-        let package = certify_small(cluster, 0).await;
-        let mut follower = resume_from(cluster, next_cursor);
-        assert_eq!(collect_hashes(cluster, &mut follower, 5).await, [package.hash()]);
     });
 }
 
@@ -660,6 +594,81 @@ fn cycle_whose_start_is_unknown_is_returned_as_uncertain() {
 }
 
 #[test]
+fn importer_of_a_root_that_only_a_later_slot_exports_is_uncertain() {
+    for (is_importing, wait_slots) in [(true, 0), (true, 40), (false, 0), (false, 40)] {
+        run(async move |cluster| {
+            let origin = certify_small(cluster, 1).await;
+            cluster.wait_slots(1).await;
+            let publish = |state: u8| PackageBuilder::publish(vec![state].into());
+            let root = match is_importing {
+                true => coreguard_client::compute_file_root(&[1]).unwrap(),
+                false => origin.exports.root().into(),
+            };
+            let signed = cluster.sign(0, publish(2).import(root, 0));
+            cluster.wait_slots(1).await;
+            certify_state(cluster, 1, None).await;
+            let importer = cluster.observer.register(signed);
+            certify(cluster, &importer).await;
+            cluster.wait_slots(wait_slots).await;
+            let filter = PackageFilter { cores: [0].into(), builder: None };
+            let mut follower =
+                resume_from(cluster, &Cursor::new(cluster.schedule.network(), filter, 0));
+            assert_eq!(follower.next_package().await.unwrap().package_hash(), importer.hash());
+            assert_eq!(follower.is_order_uncertain(), is_importing, "wait_slots: {wait_slots}");
+        });
+    }
+}
+
+#[test]
+fn importer_of_another_builders_uncertified_package_is_uncertain() {
+    run_with(ClusterConfig::new(1, 18), async |cluster| {
+        let key = development::get_seed(777).derive_signing_key();
+        let work = PackageBuilder::publish(vec![1].into()).build().unwrap();
+        let signed = work.sign(cluster.schedule.network(), 0, cluster.get_slot(), &key);
+        let exporter = cluster.observer.register(signed);
+        let root = SegmentTreeRoot::from(exporter.exports.root());
+        let importer = cluster.prepare(0, PackageBuilder::publish(vec![2].into()).import(root, 0));
+        let sender = ShardSender::start(cluster);
+        sender.push_to_signers(cluster, &exporter).await;
+        sender.push_to_all(cluster, &importer).await;
+        let mut follower = resume_from(cluster, &create_cursor(cluster, None));
+        assert_eq!(follower.next_package().await.unwrap().package_hash(), importer.hash());
+        assert!(follower.is_order_uncertain());
+    });
+}
+
+#[test]
+fn ancestor_with_many_imports_costs_a_bounded_number_of_surveys() {
+    const IMPORT_COUNT: u16 = 600;
+    run(async |cluster| {
+        // No package of the cycle has a proven start, since these exporters are never guaranteed.
+        let mut ancestor = PackageBuilder::publish(vec![0, 2].into());
+        for index in 0..IMPORT_COUNT {
+            let parent = cluster.prepare(2, PackageBuilder::publish(codec::encode(&(9u8, index))));
+            ancestor = ancestor.import(SegmentTreeRoot::from(parent.exports.root()), 0);
+        }
+        let mut packages = prepare_chain(cluster, 0, &[(1, 2), (0, 3), (0, 2)], &[]);
+        packages[0] = cluster.prepare(1, ancestor);
+        let (sender, survey_count) = (ShardSender::start(cluster), Arc::new(AtomicUsize::new(0)));
+        for package in &packages {
+            sender.push_to_all(cluster, package).await;
+        }
+        let (host, counter) = (cluster.list_running_hosts()[0], survey_count.clone());
+        cluster.get_host(host).behavior.lock().rewrite = Some(Box::new(move |context, message| {
+            counter.fetch_add(usize::from(context.kind == kind::SURVEY_KEY), Ordering::Relaxed);
+            Some(message)
+        }));
+        let filter = PackageFilter { cores: [0].into(), builder: None };
+        let mut follower =
+            resume_from(cluster, &Cursor::new(cluster.schedule.network(), filter, 0));
+        assert_eq!(follower.next_package().await.unwrap().package_hash(), packages[1].hash());
+        assert!(follower.is_order_uncertain());
+        let survey_count = survey_count.load(Ordering::Relaxed);
+        assert!((100..200).contains(&survey_count), "survey_count: {survey_count}");
+    });
+}
+
+#[test]
 fn importer_follows_the_exporter_of_another_builder_on_its_core() {
     run(async |cluster| {
         let key = development::get_seed(777).derive_signing_key();
@@ -906,25 +915,19 @@ fn false_claims_of_a_repeated_hash_neither_hide_nor_dispute_a_package() {
 }
 
 #[test]
-fn package_that_is_certified_and_expires_during_a_pause_is_an_error() {
-    let mut config = ClusterConfig::new(1, 6);
-    config.parameters.retention_slots = 200;
-    run_with(config, async |cluster| {
-        let package = certify_small(cluster, 0).await;
-        // These answers are those of a report that repair has yet to certify.
-        (0..4).for_each(|host| deny_shards(cluster, host));
+fn outage_of_the_repetition_check_omits_no_certified_report() {
+    run(async |cluster| {
+        let (template, pair) = (prepare_small(cluster, 0), cluster.get_pair(0));
+        let forgery = cluster.forge(&template, RepeatedKey::ErasureRoot, pair, cluster.get_slot());
+        let hash = forgery.guarantee.package_hash();
+        FaultyPeer::start(cluster, pair[0]).distribute(Route::Push, &[forgery]).await;
+        cluster.restart([pair[0]]).await;
+        (0..4).for_each(|host| cluster.stall_replies(host, &[kind::CHECK_REPEATED_HASHES]));
         let mut follower = resume_from(cluster, &create_cursor(cluster, None));
-        assert_eq!(collect_hashes(cluster, &mut follower, 80).await, []);
-        (0..4).for_each(|host| cluster.get_host(host).behavior.lock().rewrite = None);
-        cluster
-            .wait_for_slot(cluster.parameters().get_expiry_slot(package.signed.anchor_slot) + 2)
-            .await;
-        let deadline = Instant::now() + cluster.parameters().slot_duration() * 10;
-        let result = timeout_at(deadline, follower.next_package()).await;
-        assert!(
-            matches!(result, Ok(Err(Error::ExpiredCursor { next_cursor: Some(_), .. }))),
-            "{result:?}"
-        );
+        assert_eq!(collect_hashes(cluster, &mut follower, 40).await, []);
+        cluster.hosts.iter().for_each(|host| host.behavior.lock().rewrite = None);
+        follower = resume_from(cluster, follower.cursor());
+        assert_eq!(collect_hashes(cluster, &mut follower, 10).await, [hash]);
     });
 }
 
@@ -939,7 +942,7 @@ fn corrupt_replies(cluster: &Cluster, kinds: &'static [u8]) {
 }
 
 #[test]
-fn expiring_package_is_not_skipped_if_only_the_seals_arrive() {
+fn expiring_package_is_not_skipped_if_only_the_events_arrive() {
     let mut config = ClusterConfig::new(1, 6);
     config.parameters.retention_slots = 60;
     run_with(config, async |cluster| {
@@ -952,7 +955,7 @@ fn expiring_package_is_not_skipped_if_only_the_seals_arrive() {
         let expiry_slot = cluster.parameters().get_expiry_slot(package.signed.anchor_slot);
         cluster.wait_for_slot(expiry_slot - 7).await;
 
-        corrupt_replies(cluster, &[kind::GET_SLOT_LISTS, kind::LIST_GUARANTEES]);
+        corrupt_replies(cluster, &[kind::FIND_GUARANTEES, kind::LIST_GUARANTEES]);
         let mut follower = resume_from(cluster, follower.cursor());
         assert_eq!(collect_hashes(cluster, &mut follower, 1).await, []);
         corrupt_replies(cluster, &[]);
@@ -960,71 +963,20 @@ fn expiring_package_is_not_skipped_if_only_the_seals_arrive() {
     });
 }
 
-#[test]
-fn waiting_package_expires_silently_only_if_its_shards_are_denied() {
-    for (is_denied, has_liar) in [(false, false), (true, false), (true, true)] {
-        let mut config = ClusterConfig::new(1, 6);
-        config.parameters.retention_slots = 60;
-        run_with(config, async move |cluster| {
-            let package = certify_small(cluster, 0).await;
-            (0..2).for_each(|host| deny_shards(cluster, host));
-            cluster.wait_slots(30).await;
-            let mut follower = resume_from(cluster, &create_cursor(cluster, None));
-            assert_eq!(collect_hashes(cluster, &mut follower, 5).await, []);
-
-            // With the denials, these are the replies about a report that a liar has invented.
-            for host in 0..6 {
-                let rewrite = Box::new(move |context: &MessageContext, message| {
-                    Some(match context.kind {
-                        _ if context.is_initiator => message,
-                        kind::CHECK_SHARDS if is_denied => {
-                            codec::encode(&vec![has_liar && host == 0])
-                        }
-                        kind::CHECK_SHARDS | kind::FIND_GUARANTEES => vec![u8::MAX].into(),
-                        _ => message,
-                    })
-                });
-                cluster.get_host(host).behavior.lock().rewrite = Some(rewrite);
-            }
-            if has_liar {
-                // Two thirds of denials need the slow validator.
-                cluster.kill([1]);
-                cluster
-                    .network
-                    .set_link(2, Link { delay: Duration::from_millis(900), ..cluster.link });
-            }
-            let mut follower = resume_from(cluster, follower.cursor());
-            let expiry_slot = cluster.parameters().get_expiry_slot(package.signed.anchor_slot);
-            let slot_count = expiry_slot + 10 - cluster.get_slot();
-            let deadline = Instant::now() + cluster.parameters().slot_duration() * slot_count;
-            match timeout_at(deadline, follower.next_package()).await {
-                Ok(Err(Error::ExpiredCursor { next_cursor: Some(_), .. })) if !is_denied => {}
-                Err(_) if is_denied => {}
-                result => {
-                    panic!("is_denied: {is_denied}, has_liar: {has_liar}, result: {result:?}")
-                }
-            }
-        });
-    }
-}
-
-/// Makes `host` send seals whose only list is `list`, for `anchor_slot`.
-fn replace_slot_lists(cluster: &Cluster, host: u16, anchor_slot: Slot, list: SlotList) {
+/// Makes `host` add `position` to each of its listings.
+fn add_to_listings(cluster: &Cluster, host: u16, position: ListPosition) {
     cluster.get_host(host).behavior.lock().rewrite = Some(Box::new(move |context, message| {
-        Some(match context.kind {
-            _ if context.is_initiator => message,
-            kind::GET_SEAL => {
-                let Seal { bounds, .. } = codec::decode(&message).unwrap();
-                let digests = Some([(anchor_slot, compute_digest(&list))].into());
-                codec::encode(&Seal { bounds, digests })
-            }
-            kind::GET_SLOT_LISTS => codec::encode(&list),
-            _ => message,
-        })
+        if context.kind != kind::LIST_GUARANTEES || context.is_initiator {
+            return Some(message);
+        }
+        let mut page: ListResponse = codec::decode(&message).unwrap();
+        page.entries.push(position);
+        page.entries.sort();
+        Some(codec::encode(&page))
     }));
 }
 
-/// Resumes a follower of core 1 `remaining_slots` before an undecided report expires, with one validator
+/// Resumes a follower of core 1 `remaining_slots` before a listed report expires, with one validator
 /// down. The report `is_invented` by one validator, or else is of core 0 and listed by two.
 fn check_follower_outlasts_report(is_invented: bool, remaining_slots: Slot) {
     let mut config = ClusterConfig::new(1, 6);
@@ -1045,10 +997,8 @@ fn check_follower_outlasts_report(is_invented: bool, remaining_slots: Slot) {
         cluster.kill([5]);
         let (report_hash, lister_count) =
             if is_invented { ([7; 32].into(), 1) } else { (unselected.report.hash(), 2) };
-        // Unsure reports are listed whatever their core.
-        let list = SlotList { held: [].into(), unsure: [report_hash].into() };
-        (0..lister_count)
-            .for_each(|host| replace_slot_lists(cluster, host, anchor_slot, list.clone()));
+        let position = ListPosition { anchor_slot, report_hash };
+        (0..lister_count).for_each(|host| add_to_listings(cluster, host, position));
         let mut follower = resume_from(cluster, follower.cursor());
         assert_eq!(collect_hashes(cluster, &mut follower, 30).await, [package.hash()]);
     });
@@ -1067,41 +1017,6 @@ fn invented_report_does_not_end_a_follower_that_resumes_one_poll_before_its_last
 #[test]
 fn report_of_another_core_does_not_end_a_follower_that_resumes_in_its_last_slots() {
     check_follower_outlasts_report(false, 4);
-}
-
-#[test]
-fn live_package_does_not_pass_older_ones_while_no_slot_closes() {
-    let mut config = ClusterConfig::new(1, 6);
-    config.parameters.retention_slots = 1_000;
-    run_with(config, async |cluster| {
-        cluster.wait_slots(300).await;
-        let older = certify_small(cluster, 0).await;
-        let mut follower = resume_from(cluster, &create_cursor(cluster, None));
-        // Failed polls shrink the scope to 256 slots, which spares this test a long history.
-        for host in 0..3 {
-            cluster.get_host(host).behavior.lock().rewrite = Some(Box::new(|context, message| {
-                let is_listing = [kind::GET_SEAL, kind::LIST_GUARANTEES].contains(&context.kind);
-                Some(if is_listing && !context.is_initiator { Default::default() } else { message })
-            }));
-        }
-        assert_eq!(collect_hashes(cluster, &mut follower, 40).await, []);
-        // Two validators now answer as if they were refilling.
-        cluster.get_host(2).behavior.lock().rewrite = None;
-        for host in 0..2 {
-            cluster.get_host(host).behavior.lock().rewrite = Some(Box::new(|context, message| {
-                if context.kind != kind::GET_SEAL || context.is_initiator {
-                    return Some(message);
-                }
-                let mut seal: Seal = codec::decode(&message).unwrap();
-                seal.bounds.closed_end = 0;
-                Some(codec::encode(&seal))
-            }));
-        }
-        let live = certify_small(cluster, 0).await;
-        for package in [older, live] {
-            assert_eq!(follower.next_package().await.unwrap().package_hash(), package.hash());
-        }
-    });
 }
 
 #[test]

@@ -40,7 +40,7 @@ impl ShardSender {
         }
     }
 
-    async fn push_to_signers(&self, cluster: &Cluster, package: &TestPackage) {
+    pub async fn push_to_signers(&self, cluster: &Cluster, package: &TestPackage) {
         self.push_shards(cluster, package, &cluster.get_pair(package.signed.core)).await;
     }
 

@@ -2,15 +2,12 @@
 
 #![allow(clippy::unwrap_used, reason = "a panic fails the test")]
 
-use std::{
-    sync::{Arc, mpsc},
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
 use coreguard_network::get_transfer_time;
 use coreguard_protocol::{
-    EpochIndex, Slot, ValIndex, codec,
-    messages::{CustodyStatus, Seal, SealRequest, SealScope, kind},
+    EpochIndex, ValIndex, codec,
+    messages::{CustodyStatus, kind},
 };
 use coreguard_simulation::{
     Cluster, ClusterConfig, FaultyPeer, HostIndex, RepeatedKey, Route, TestPackage,
@@ -211,7 +208,7 @@ fn guarantees_without_shards_neither_starve_repair_nor_keep_a_successor_incomple
         cluster.wait_slots(4).await;
         let CustodyStatus { missing_shard_count, unrecoverable_shard_count, .. } =
             get_custody(cluster, successor);
-        assert_eq!((missing_shard_count, unrecoverable_shard_count), (0, 6));
+        assert_eq!((missing_shard_count, unrecoverable_shard_count), (0, 0));
         assert!(get_custody(cluster, successor).is_complete_before(slot + 1));
         // A validator that is down has not said that it may stop.
         assert!(!may_stop(cluster, 2).await);
@@ -298,30 +295,6 @@ fn predecessor_that_corrupts_or_withholds_shards_does_not_keep_them_from_its_suc
 }
 
 #[test]
-fn sweep_resumes_after_a_restart() {
-    run_with(ClusterConfig::new(1, 6), async |cluster| {
-        let scope_slots =
-            SealScope::new(cluster.parameters(), 0..Slot::MAX, [].into()).anchor_slots;
-        cluster.kill(0..6);
-        cluster.wait_slots(scope_slots.end + 60).await;
-        cluster.restart(0..6).await;
-        cluster.wait_slots(1).await;
-
-        let (sender, receiver) = mpsc::channel();
-        cluster.get_host(0).behavior.lock().rewrite = Some(Box::new(move |context, message| {
-            if (context.kind, context.is_initiator) == (kind::GET_SEAL, true) {
-                let _ = sender.send(codec::decode::<SealRequest>(&message).unwrap().scope);
-            }
-            Some(message)
-        }));
-        cluster.restart([0]).await;
-        cluster.wait_slots(5).await;
-        let mut first_slots = receiver.try_iter().map(|scope| scope.anchor_slots.start);
-        assert_eq!(first_slots.find(|&slot| slot <= scope_slots.end), Some(scope_slots.end));
-    });
-}
-
-#[test]
 fn successor_is_not_complete_while_its_unreachable_predecessor_may_be_the_last_required_holder() {
     run_until_replacement(2, async |cluster| {
         let packages = certify_series(cluster, 1).await;
@@ -345,25 +318,20 @@ fn successor_is_not_complete_while_its_unreachable_predecessor_may_be_the_last_r
     });
 }
 
-/// Makes `host` reply to `false_kind` that it has excluded every report, or that it holds every shard.
-fn falsify_replies(cluster: &Cluster, host: HostIndex, false_kind: u8) {
+/// Makes `host` reply that it holds every shard.
+fn claim_all_shards(cluster: &Cluster, host: HostIndex) {
     cluster.get_host(host).behavior.lock().rewrite = Some(Box::new(move |context, message| {
-        Some(match context.kind {
-            kind if context.is_initiator || kind != false_kind => message,
-            kind::GET_SEAL => {
-                let digests = Some([].into());
-                codec::encode(&Seal { digests, ..codec::decode(&message).unwrap() })
-            }
-            _ => {
-                let claims: Vec<bool> = codec::decode(&message).unwrap();
-                codec::encode(&vec![true; claims.len()])
-            }
-        })
+        if context.is_initiator || context.kind != kind::CHECK_SHARDS {
+            return Some(message);
+        }
+        let claims: Vec<bool> = codec::decode(&message).unwrap();
+        Some(codec::encode(&vec![true; claims.len()]))
     }));
 }
 
 /// Distributes a guarantee without shards, and replaces host 2, which lies from the takeover on.
-fn check_completion_beside_lying_predecessor(false_kind: u8) {
+#[test]
+fn false_claim_to_the_only_shard_of_a_report_does_not_keep_a_successor_incomplete() {
     run_until_replacement(4, async |cluster| {
         let packages = certify_series(cluster, 1).await;
         let (pair, slot) = (cluster.get_pair(0), cluster.get_slot());
@@ -373,7 +341,7 @@ fn check_completion_beside_lying_predecessor(false_kind: u8) {
         let successor = add_successor(cluster, 2, 100).await;
         cluster.restart((0..6).chain([successor])).await;
         cluster.wait_for_slot(cluster.parameters().get_epoch_start(4) - 1).await;
-        falsify_replies(cluster, 2, false_kind);
+        claim_all_shards(cluster, 2);
         cluster.wait_slots(50).await;
         wait_for_shards(cluster, successor, &packages, 1).await;
         let custody = get_custody(cluster, successor);
@@ -383,17 +351,6 @@ fn check_completion_beside_lying_predecessor(false_kind: u8) {
 }
 
 #[test]
-fn false_exclusion_of_a_report_without_shards_does_not_keep_a_successor_incomplete() {
-    check_completion_beside_lying_predecessor(kind::GET_SEAL);
-}
-
-#[test]
-fn false_claim_to_the_only_shard_of_a_report_does_not_keep_a_successor_incomplete() {
-    check_completion_beside_lying_predecessor(kind::CHECK_SHARDS);
-}
-
-#[test]
-#[should_panic(expected = "false claims keep the validator incomplete")]
 fn validator_becomes_complete_although_liars_claim_shards_of_an_uncertified_report() {
     run(async |cluster| {
         let package = certify_small(cluster, 0).await;
@@ -405,7 +362,7 @@ fn validator_becomes_complete_although_liars_claim_shards_of_an_uncertified_repo
         }
         peer.distribute(Route::Announcement, &[forgery.withhold_shards()]).await;
         drop(peer);
-        pair.into_iter().for_each(|host| falsify_replies(cluster, host, kind::CHECK_SHARDS));
+        pair.into_iter().for_each(|host| claim_all_shards(cluster, host));
         cluster.restart(pair).await;
         cluster.wait_slots(80).await;
         let custody = get_custody(cluster, *others.last().unwrap());

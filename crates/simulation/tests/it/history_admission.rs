@@ -1,9 +1,9 @@
-//! Seals admit to history what was certified, and nothing that is late or beyond its quota.
+//! A validator admits to its history what was certified, and nothing that is late or beyond its quota.
 
 #![allow(clippy::unwrap_used, reason = "a panic fails the test")]
 
 use std::{
-    collections::BTreeSet,
+    ops::Range,
     slice::from_ref,
     sync::{
         Arc,
@@ -12,16 +12,16 @@ use std::{
 };
 
 use coreguard_client::Source;
+use coreguard_ledger::Event;
 use coreguard_protocol::{
-    ChainView, Slot, VerifiedGuarantee, codec,
-    messages::{GuaranteeKey, GuaranteeLookup, ListPosition, kind},
+    Slot, VerifiedGuarantee, codec,
+    messages::{GuaranteeKey, GuaranteeLookup, ListResponse, kind},
 };
 use coreguard_simulation::{
     Cluster, ClusterConfig, FaultyPeer, Forgery, HostIndex, RepeatedKey, Route,
 };
-use coreguard_store::{Identity, Store, StoreConfig};
+use coreguard_store::FileSystem;
 use futures::future::join_all;
-use rand::Rng;
 
 use crate::{faulty_third::push_shard, support::*, sync::look_up};
 
@@ -72,6 +72,18 @@ fn three_retired_keys_cannot_confirm_a_late_guarantee() {
     check_late_guarantee_of_retired_keys(3);
 }
 
+/// Returns how many of `forgeries` have a shard on the disk of each of `hosts`.
+fn count_stored_shards(
+    cluster: &Cluster,
+    hosts: &[HostIndex],
+    forgeries: &[Forgery],
+) -> Vec<usize> {
+    let count_shards = |&host: &HostIndex| {
+        forgeries.iter().filter(|each| has_stored_shard(cluster, host, &each.guarantee)).count()
+    };
+    hosts.iter().map(count_shards).collect()
+}
+
 /// The pair pushes a different quota of reports to each of three disjoint pairs of honest validators.
 /// With its own two confirmations, each report has V / 3 + 1.
 #[test]
@@ -95,19 +107,7 @@ fn confirmation_does_not_multiply_the_quota_of_a_guarantor_group() {
         }
         cluster.wait_slots(60).await;
 
-        let client = cluster.create_client();
-        let mut shard_counts = vec![0; cluster.hosts.len()];
-        for forgery in &forgeries {
-            for host in cluster.list_assurers(&client, &forgery.guarantee).await {
-                shard_counts[usize::from(host)] += 1;
-            }
-        }
-        // A validator also stores the reports that a quorum has admitted without it.
-        let max_count = QUOTA * honest_hosts.len() / (cluster.parameters().quorum() - pair.len());
-        assert!(
-            shard_counts.iter().all(|&count| count <= max_count),
-            "shard_counts = {shard_counts:?}, with QUOTA = {QUOTA} and max_count = {max_count}"
-        );
+        assert_eq!(count_stored_shards(cluster, &honest_hosts, &forgeries), [QUOTA; 7]);
     });
 }
 
@@ -123,7 +123,7 @@ fn check_backfill_with_empty_listings(validator_count: HostIndex) {
             .map(|host| FaultyPeer::start(cluster, host))
             .collect();
         for host in 1..first_faulty_host {
-            cluster.stall_replies(host, &[kind::LIST_GUARANTEES, kind::GET_SEAL]);
+            cluster.stall_replies(host, &[kind::LIST_GUARANTEES, kind::LEDGER]);
         }
         cluster.restart([0]).await;
         let has_skipped_package = |cluster: &Cluster| {
@@ -153,6 +153,7 @@ fn faulty_third_of_42_validators_cannot_make_a_backfill_skip_a_page() {
 #[test]
 fn validators_that_restart_together_ask_only_a_sample_if_they_missed_nothing() {
     const VALIDATOR_COUNT: HostIndex = 96;
+    const SYNC_KINDS: [u8; 3] = [kind::LIST_GUARANTEES, kind::CHECK_SHARDS, kind::FIND_GUARANTEES];
     run_with(ClusterConfig::new(1, VALIDATOR_COUNT), async |cluster| {
         cluster.kill(0..VALIDATOR_COUNT);
         cluster.wait_slots(600).await;
@@ -160,7 +161,7 @@ fn validators_that_restart_together_ask_only_a_sample_if_they_missed_nothing() {
         for host in &cluster.hosts {
             let request_count = request_count.clone();
             host.behavior.lock().rewrite = Some(Box::new(move |context, message| {
-                let is_request = context.kind == kind::GET_SEAL && context.is_initiator;
+                let is_request = SYNC_KINDS.contains(&context.kind) && context.is_initiator;
                 request_count.fetch_add(is_request.into(), Ordering::Relaxed);
                 Some(message)
             }));
@@ -178,83 +179,63 @@ fn validators_that_restart_together_ask_only_a_sample_if_they_missed_nothing() {
     });
 }
 
-/// Makes the disk of `host`, which has no process, say that it has closed the slots before `closed_end`.
-fn write_closure(cluster: &Cluster, host: HostIndex, closed_end: Slot, unsure: &[ListPosition]) {
-    let (machine, network_id) = (cluster.get_host(host), cluster.schedule.network().id());
-    let identity = Identity { network_id, validator_key: machine.get_key().public().to_bytes() };
-    let retention_slots = cluster.parameters().retention_slots;
-    let config = StoreConfig { directory: "/data".into(), identity, retention_slots };
-    let store = Store::open(Arc::new(machine.disk.clone()), config).unwrap();
-    let closure = codec::encode(&(closed_end, unsure, Vec::<ListPosition>::new()));
-    store.files().write_state("closed-slots", &closure).unwrap();
+/// Two of six list a late report that nobody else holds, and a third validator is down.
+#[test]
+fn report_that_only_liars_list_leaves_other_report_hashes_unknown() {
+    run_with(ClusterConfig::new(1, 6), async |cluster| {
+        let (template, slot) = (prepare_small(cluster, 0), cluster.get_slot());
+        let forgery =
+            cluster.forge(&template, RepeatedKey::SegmentsRoot, cluster.get_pair(0), slot);
+        cluster.kill(0..4);
+        cluster.wait_for_slot(cluster.parameters().get_settled_slot(slot) + 1).await;
+        let peers = [4, 5].map(|host| FaultyPeer::start(cluster, host));
+        for peer in &peers {
+            peer.distribute(Route::Listing, from_ref(&forgery)).await;
+        }
+        for _ in 0..2 {
+            cluster.restart(0..3).await;
+            cluster.wait_slots(4).await;
+            for (report_hash, expected) in [
+                (forgery.guarantee.report_hash(), GuaranteeLookup::NotSynced),
+                ([1; 32].into(), GuaranteeLookup::Unknown),
+            ] {
+                let key = codec::encode(&GuaranteeKey::Report(report_hash));
+                assert_eq!(look_up(cluster, 0, &key).await, expected);
+            }
+        }
+    });
 }
 
-/// Has hosts 4 and 5 list a report of core 0 that nobody else holds, and stops host 3. The others can
-/// then decide nothing about that report.
-async fn list_undecidable_report(cluster: &mut Cluster) -> (Forgery, [FaultyPeer; 2]) {
-    let (template, slot) = (prepare_small(cluster, 0), cluster.get_slot());
-    let forgery = cluster.forge(&template, RepeatedKey::SegmentsRoot, cluster.get_pair(0), slot);
-    cluster.kill(0..4);
-    cluster.wait_for_slot(cluster.parameters().get_settled_slot(slot) + 1).await;
-    let peers = [4, 5].map(|host| FaultyPeer::start(cluster, host));
-    for peer in &peers {
-        peer.distribute(Route::Listing, from_ref(&forgery)).await;
+/// The value of `state/custody-cursor`, without the checkpoint.
+type SavedCursor = (Vec<(u64, Vec<Range<u64>>, Option<(u64, Event)>)>, Slot);
+
+/// Removes the records of `hosts`, but keeps their cursors with checkpoints that show no loss.
+async fn lose_records(cluster: &mut Cluster, hosts: Range<HostIndex>, edit: fn(&mut SavedCursor)) {
+    cluster.kill(hosts.clone());
+    cluster.wait_slots(1).await;
+    for host in hosts {
+        let saved = cluster.open_store(host).files().read_state("custody-cursor").unwrap().unwrap();
+        let (mut cursor, _): (SavedCursor, Vec<u8>) = codec::decode(&saved).unwrap();
+        edit(&mut cursor);
+        let disk = cluster.get_host(host).disk.snapshot();
+        for (path, _) in disk.list_files() {
+            if path.starts_with("/data/sections") || path.starts_with("/data/index") {
+                disk.remove(&path).unwrap();
+            }
+        }
+        cluster.replace_disk(host, disk);
+        let store = cluster.open_store(host);
+        let value = codec::encode(&(cursor, store.encode_checkpoint().unwrap()));
+        store.files().write_state("custody-cursor", &value).unwrap();
     }
-    (forgery, peers)
 }
 
 #[test]
-fn full_set_of_unsure_reports_does_not_keep_a_slot_open() {
-    /// `MAX_UNSURE_COUNT`.
-    const UNSURE_COUNT: u32 = 65_536;
-    run_with(ClusterConfig::new(1, 6), async |cluster| {
-        let (forgery, _peers) = list_undecidable_report(cluster).await;
-        let anchor_slot = forgery.guarantee.anchor_slot();
-        let unsure = BTreeSet::from_iter((0..UNSURE_COUNT).map(|_| ListPosition {
-            anchor_slot: anchor_slot - 1,
-            report_hash: cluster.rng.random::<[u8; 32]>().into(),
-        }));
-        write_closure(cluster, 0, anchor_slot, &Vec::from_iter(unsure));
-        cluster.restart(0..3).await;
-        let is_synced = |cluster: &Cluster| {
-            cluster.get_host(0).get_status().unwrap().sync.first_synced_anchor == 0
-        };
-        assert!(cluster.wait_until(12, is_synced).await);
-    });
-}
-
-#[test]
-fn unsure_report_that_nobody_supplies_leaves_other_report_hashes_unknown() {
-    run_with(ClusterConfig::new(1, 6), async |cluster| {
-        let (forgery, _peers) = list_undecidable_report(cluster).await;
-        cluster.restart(0..3).await;
-        cluster.wait_slots(8).await;
-        // After a restart, the guarantee must be fetched again.
-        cluster.get_host(0).behavior.lock().rewrite = Some(Box::new(|context, message| {
-            (context.kind != kind::FIND_GUARANTEES || !context.is_initiator).then_some(message)
-        }));
-        cluster.restart([0]).await;
-        cluster.wait_slots(4).await;
-        for (report_hash, expected) in [
-            (forgery.guarantee.report_hash(), GuaranteeLookup::NotSynced),
-            ([1; 32].into(), GuaranteeLookup::Unknown),
-        ] {
-            let key = codec::encode(&GuaranteeKey::Report(report_hash));
-            assert_eq!(look_up(cluster, 0, &key).await, expected);
-        }
-    });
-}
-
-/// They agree with each other, and so answer each other sooner than the holders do.
-#[test]
-fn sweep_restores_what_a_third_of_the_validators_lost_from_closed_slots() {
+fn sweep_restores_what_a_third_of_the_validators_lost_unnoticed() {
     run(async |cluster| {
-        let packages = [certify_small(cluster, 0).await];
+        let packages = certify_series(cluster, 3).await;
         cluster.wait_slots(30).await;
-        for host in 0..3 {
-            cluster.wipe_disk(host);
-            write_closure(cluster, host, packages[0].signed.anchor_slot + 1, &[]);
-        }
+        lose_records(cluster, 0..3, |_| {}).await;
         cluster.restart(0..3).await;
         for host in 0..3 {
             wait_for_shards(cluster, host, &packages, 8).await;
@@ -262,25 +243,42 @@ fn sweep_restores_what_a_third_of_the_validators_lost_from_closed_slots() {
     });
 }
 
-/// Four of nine hold the report and four have excluded it, as liars can leave them.
 #[test]
-fn report_that_splits_the_validators_stays_unsure_and_keeps_no_history_incomplete() {
+fn validators_whose_cursors_are_of_another_branch_are_complete_only_with_every_shard() {
     run(async |cluster| {
-        let (template, pair, slot) =
-            (prepare_small(cluster, 0), cluster.get_pair(0), cluster.get_slot());
-        let forgery = cluster.forge(&template, RepeatedKey::SegmentsRoot, pair, slot);
-        let peer = FaultyPeer::start(cluster, 8);
-        cluster.kill(4..8);
-        peer.distribute(Route::Push, from_ref(&forgery)).await;
-        drop(peer);
+        let packages = certify_series(cluster, 3).await;
         cluster.wait_slots(30).await;
-        (4..8).for_each(|host| write_closure(cluster, host, slot + 1, &[]));
-        cluster.restart(4..9).await;
-        cluster.wait_slots(12).await;
+        lose_records(cluster, 0..3, |cursor| cursor.0[0].2.as_mut().unwrap().1.time_ms += 1).await;
+        cluster.restart(0..3).await;
+        for host in 0..3 {
+            let slot = packages[0].signed.anchor_slot;
+            let is_complete = |cluster: &Cluster| {
+                cluster.get_host(host).get_status().unwrap().custody.is_complete_before(slot + 1)
+            };
+            assert!(cluster.wait_until(8, is_complete).await);
+            assert!(cluster.has_shards(host, &packages[..1]), "host {host} lacks its shard");
+        }
+    });
+}
 
-        let key = codec::encode(&GuaranteeKey::Report(forgery.guarantee.report_hash()));
-        assert_eq!(look_up(cluster, 8, &key).await, GuaranteeLookup::NotSynced);
-        assert_eq!(cluster.get_host(8).get_status().unwrap().custody.unsynced_slot_count, 0);
+/// Every peer calls itself synced and lists nothing, as other returning validators may.
+#[test]
+fn returning_validators_regain_certified_packages_that_no_peer_lists() {
+    run_with(ClusterConfig::new(1, 12), async |cluster| {
+        cluster.kill(0..3);
+        let packages = certify_series(cluster, 8).await;
+        for host in &cluster.hosts {
+            host.behavior.lock().rewrite = Some(Box::new(|context, message| {
+                let is_listing = context.kind == kind::LIST_GUARANTEES && !context.is_initiator;
+                let empty = ListResponse { is_synced: true, entries: Vec::new() };
+                Some(if is_listing { codec::encode(&empty) } else { message })
+            }));
+        }
+        cluster.wait_slots(8).await;
+        cluster.restart(0..3).await;
+        for host in 0..3 {
+            wait_for_shards(cluster, host, &packages, 2).await;
+        }
     });
 }
 
@@ -304,58 +302,34 @@ async fn create_report_beyond_the_quota(cluster: &mut Cluster) -> VerifiedGuaran
 }
 
 #[test]
-#[should_panic(expected = "the history stays incomplete")]
 fn history_becomes_complete_after_a_group_has_exceeded_its_quota() {
     run(async |cluster| {
-        create_report_beyond_the_quota(cluster).await;
+        let slot = create_report_beyond_the_quota(cluster).await.anchor_slot();
         let custody = cluster.get_host(4).get_status().unwrap().custody;
-        assert_eq!(custody.unsynced_slot_count, 0, "the history stays incomplete");
+        assert!(!custody.is_incomplete() && custody.is_complete_before(slot + 1), "{custody:?}");
     });
 }
 
 #[test]
-fn report_beyond_the_quota_that_may_be_certified_keeps_the_history_incomplete() {
+fn report_beyond_the_quota_that_may_have_a_receipt_is_not_called_unknown() {
     run(async |cluster| {
-        let (slot, guarantee) = (cluster.get_slot(), create_report_beyond_the_quota(cluster).await);
+        let guarantee = create_report_beyond_the_quota(cluster).await;
         let key = codec::encode(&GuaranteeKey::Report(guarantee.report_hash()));
-        assert_eq!(look_up(cluster, 4, &key).await, GuaranteeLookup::NotSynced);
-        let custody = cluster.get_host(4).get_status().unwrap().custody;
-        assert_eq!((custody.unsynced_slot_count, custody.complete_anchor_end), (1, slot));
-    });
-}
-
-/// Two thirds answer, of which one holds the package, so the others close its slot as unsure.
-#[test]
-fn unsure_validators_call_only_other_packages_unknown() {
-    run_with(ClusterConfig::new(1, 6), async |cluster| {
-        cluster.kill([0]);
-        let (package, unsent) = (certify_small(cluster, 0).await, prepare_small(cluster, 1));
-        cluster.wait_slots(30).await;
-        cluster.kill([5]);
-        [1, 2].into_iter().for_each(|host| cluster.wipe_disk(host));
-        start_with_quorum(cluster, 0..3, 4).await;
-        cluster.wait_slots(4).await;
-        for host in 0..3 {
-            let lookup = look_up(cluster, host, &encode_key(&package)).await;
-            assert_eq!(lookup, GuaranteeLookup::NotSynced);
-            assert_eq!(
-                look_up(cluster, host, &encode_key(&unsent)).await,
-                GuaranteeLookup::Unknown
-            );
+        for _ in 0..2 {
+            assert_eq!(look_up(cluster, 4, &key).await, GuaranteeLookup::NotSynced);
+            cluster.restart([4]).await;
+            cluster.wait_slots(2).await;
         }
-        cluster.get_host(4).behavior.lock().rewrite = None;
-        cluster.restart([4, 5]).await;
-        wait_for_shards(cluster, 0, &[package], 12).await;
     });
 }
 
 /// Each of two quotas of reports has five holders of nine, two of them faulty. A successor with an
-/// unused quota makes that two thirds, which lifts the quota of all others.
+/// unused quota makes that two thirds.
 fn check_quota_with_five_holders(has_successor: bool) {
     run_with(ClusterConfig { epoch_count: 1, ..ClusterConfig::new(1, 9) }, async |cluster| {
         let (template, pair, slot) =
             (prepare_small(cluster, 0), cluster.get_pair(0), cluster.get_slot());
-        let mut hosts = Vec::from_iter(cluster.list_hosts().filter(|host| !pair.contains(host)));
+        let hosts = Vec::from_iter(cluster.list_hosts().filter(|host| !pair.contains(host)));
         if has_successor {
             let successor = cluster.replace_validator(hosts[6], 100);
             cluster.publish_schedule().await;
@@ -376,14 +350,12 @@ fn check_quota_with_five_holders(has_successor: bool) {
         }
         cluster.wait_slots(60).await;
 
-        let (client, mut shard_counts) = (cluster.create_client(), vec![0; cluster.hosts.len()]);
-        for forgery in &forgeries {
-            for host in cluster.list_assurers(&client, &forgery.guarantee).await {
-                shard_counts[usize::from(host)] += 1;
-            }
+        assert_eq!(count_stored_shards(cluster, &hosts, &forgeries), [QUOTA; 7]);
+        if has_successor {
+            // It also takes over the last batch, which only its predecessor has.
+            let counts = count_stored_shards(cluster, &[9], &forgeries[..2 * QUOTA]);
+            assert!((1..=QUOTA).contains(&counts[0]), "the successor stores {counts:?}");
         }
-        hosts.retain(|&host| shard_counts[usize::from(host)] > QUOTA);
-        assert!(hosts.is_empty(), "the quota is exceeded: shard_counts = {shard_counts:?}");
     });
 }
 
@@ -393,9 +365,49 @@ fn reports_just_below_two_thirds_stay_within_the_quota() {
 }
 
 #[test]
-#[should_panic(expected = "the quota is exceeded")]
 fn replacement_does_not_multiply_the_quota_of_a_guarantor_group() {
     check_quota_with_five_holders(true);
+}
+
+/// In `epoch`, a pair pushes a different quota of reports to each other host. Host 6 takes over from host 0
+/// in epoch 1.
+fn check_quotas_of_one_index(epoch: u32, expected_counts: [usize; 2]) {
+    run_with(ClusterConfig { epoch_count: 1, ..ClusterConfig::new(1, 6) }, async |cluster| {
+        let successor = cluster.replace_validator(0, 100);
+        cluster.publish_schedule().await;
+        cluster.restart([successor]).await;
+        cluster.wait_for_slot(cluster.parameters().get_epoch_start(epoch) + 8).await;
+        let core = (0..2).find(|&core| !cluster.get_guarantors(core).contains(&0)).unwrap();
+        let (template, pair, slot) =
+            (prepare_small(cluster, core), cluster.get_pair(core), cluster.get_slot());
+        let (peers, mut forgeries) =
+            (pair.map(|host| FaultyPeer::start(cluster, host)), Vec::new());
+        for host in cluster.list_running_hosts() {
+            let batch = Vec::from_iter(
+                (0..QUOTA).map(|_| cluster.forge(&template, RepeatedKey::SegmentsRoot, pair, slot)),
+            );
+            join_all(batch.iter().map(|forgery| peers[0].push_shard(host, forgery))).await;
+            forgeries.extend(batch);
+        }
+        for peer in &peers {
+            peer.distribute(Route::Listing, &forgeries).await;
+        }
+        cluster.wait_slots(40).await;
+        for (host, expected) in [0, successor].into_iter().zip(expected_counts) {
+            let reports = forgeries.iter().map(|forgery| forgery.guarantee.report_hash());
+            assert_eq!(cluster.select_stored(host, reports).len(), expected, "host {host}");
+        }
+    });
+}
+
+#[test]
+fn successor_inherits_a_quota_and_its_predecessor_does_not() {
+    check_quotas_of_one_index(0, [QUOTA, 2 * QUOTA]);
+}
+
+#[test]
+fn successor_inherits_no_quota_of_its_own_term() {
+    check_quotas_of_one_index(1, [QUOTA; 2]);
 }
 
 /// One group uses its quota, and the next signs one more report with the same anchor. Three of six

@@ -5,8 +5,11 @@
 use std::{path::Path, time::Duration};
 
 use coreguard_ledger::{Header, Height, Position, Record, Request};
-use coreguard_protocol::{CoreBudget, CoreIndex, codec, messages::kind};
-use coreguard_simulation::{Cluster, ClusterConfig, FaultyPeer, HostIndex, RepeatedKey};
+use coreguard_protocol::{
+    CoreBudget, CoreIndex, codec,
+    messages::{GuaranteeKey, ListPosition, SurveyRequest, kind},
+};
+use coreguard_simulation::{Cluster, ClusterConfig, FaultyPeer, Forgery, HostIndex, RepeatedKey};
 use coreguard_store::{Fault, FaultKind, FileSystem};
 use futures::future::join_all;
 use tokio::time::Instant;
@@ -104,15 +107,149 @@ fn receipts_continue_in_a_halt_and_are_certified_after_it() {
         let height = get_head(cluster, 0).height;
         let packages = certify_series(cluster, 25).await;
         assert_eq!(get_head(cluster, 0).height, height);
-        assert!(
-            packages.iter().all(|package| cluster.observer.count_permitted_assurers(package) == 9)
-        );
 
         set_ledger_muted(cluster, cluster.list_hosts(), false);
         let is_certified = |cluster: &Cluster| {
             packages.iter().all(|package| cluster.observer.is_certified(package))
         };
         assert!(cluster.wait_until(3, is_certified).await);
+    });
+}
+
+/// Returns a network of empty disks whose validators poll each other's heads, but cannot agree on a block.
+async fn restart_without_blocks(cluster: &mut Cluster) {
+    for host in cluster.list_hosts() {
+        cluster.wipe_disk(host);
+        cluster.get_host(host).behavior.lock().rewrite = Some(Box::new(|context, message| {
+            let is_delivery = context.kind == kind::LEDGER
+                && context.is_initiator
+                && matches!(codec::decode(&message), Ok(Request::Deliver(_)));
+            (!is_delivery).then_some(message)
+        }));
+    }
+    cluster.restart(cluster.list_hosts()).await;
+    assert!(cluster.wait_until_signing(20).await);
+    cluster.wait_slots(2).await;
+}
+
+/// Returns whether `host` confirms its shard of `forgery` to a client, and whether it assures it.
+pub async fn ask_for_shard(cluster: &mut Cluster, host: HostIndex, forgery: &Forgery) -> [bool; 2] {
+    let (client, position) = (cluster.create_client(), ListPosition::from(&forgery.guarantee));
+    let (positions, report_hash) = (codec::encode(&position), codec::encode(&position.report_hash));
+    let held = exchange(client.endpoint(), host, kind::CHECK_SHARDS, &[&positions]).await.unwrap();
+    let assurance = exchange(client.endpoint(), host, kind::GET_ASSURANCE, &[&report_hash]).await;
+    [codec::decode::<Vec<bool>>(&held[0]).unwrap()[0], assurance.is_ok()]
+}
+
+/// Pushes the shards of a new report to `holder_count` hosts other than its signer, and returns those.
+async fn push_to_hosts(cluster: &mut Cluster, holder_count: usize) -> (Forgery, Vec<HostIndex>) {
+    let (pair, template) = (cluster.get_pair(0), prepare_small(cluster, 0));
+    let forgery = cluster.forge(&template, RepeatedKey::SegmentsRoot, pair, cluster.get_slot());
+    let holders = cluster.list_hosts().filter(|&host| host != pair[0]).take(holder_count);
+    let (holders, peer) = (Vec::from_iter(holders), FaultyPeer::start(cluster, pair[0]));
+    join_all(holders.iter().map(|&host| peer.push_shard(host, &forgery))).await;
+    drop(peer);
+    cluster.restart([pair[0]]).await;
+    (forgery, holders)
+}
+
+#[test]
+fn stored_shard_is_assured_and_confirmed_only_until_its_report_is_dropped() {
+    run_ledger(async |cluster| {
+        let (certified, _) = push_to_hosts(cluster, 8).await;
+        cluster.wait_slots(2).await;
+        let (dropped, holders) = push_to_hosts(cluster, 1).await;
+        assert_eq!(ask_for_shard(cluster, holders[0], &dropped).await, [true; 2]);
+        cluster.wait_for_slot(cluster.parameters().get_settled_slot(cluster.get_slot()) + 5).await;
+        assert_eq!(ask_for_shard(cluster, holders[0], &dropped).await, [false; 2]);
+        assert_eq!(ask_for_shard(cluster, holders[0], &certified).await, [true; 2]);
+    });
+}
+
+#[test]
+fn receipts_precede_the_first_block_and_survive_restarts_in_batches() {
+    run_ledger(async |cluster| {
+        restart_without_blocks(cluster).await;
+        let mut packages = Vec::new();
+        for first_host in [0, 2, 4, 6] {
+            cluster.kill([first_host, first_host + 1]);
+            packages.push(certify_small(cluster, 0).await);
+            cluster.restart([first_host, first_host + 1]).await;
+            assert!(cluster.wait_until_signing(5).await);
+            cluster.wait_slots(8).await;
+        }
+        assert_eq!(get_head(cluster, 0).height, 0);
+        set_ledger_muted(cluster, cluster.list_hosts(), false);
+        let slot = cluster.get_slot();
+        assert!(cluster.wait_until(30, |cluster| get_head(cluster, 0).closed_end > slot).await);
+        let client = cluster.create_client();
+        for package in packages {
+            client.submit(&package.signed, Default::default()).await.unwrap();
+        }
+    });
+}
+
+/// Release 0.3.0 calls a package expired once a quorum has excluded it, of which a third may lie.
+#[test]
+fn report_that_a_third_lack_before_the_first_block_is_repaired_but_never_certified() {
+    run_ledger(async |cluster| {
+        restart_without_blocks(cluster).await;
+        let (forgery, holders) = push_to_hosts(cluster, 6).await;
+        cluster.wait_for_slot(cluster.parameters().get_settled_slot(cluster.get_slot()) + 5).await;
+        set_ledger_muted(cluster, cluster.list_hosts(), false);
+        cluster.wait_slots(30).await;
+        cluster.restart(cluster.list_hosts()).await;
+        cluster.wait_slots(30).await;
+        for host in cluster.list_hosts().filter(|host| !holders.contains(host)) {
+            let status = cluster.get_host(host).get_status().unwrap();
+            assert!(status.store.record_count > 0 && status.custody.missing_shard_count == 0);
+            assert_eq!(status.ledger.pending_count, 1);
+            assert_eq!(ask_for_shard(cluster, host, &forgery).await, [false; 2]);
+        }
+    });
+}
+
+#[test]
+fn report_that_is_unclaimed_before_the_first_block_is_quarantined_for_a_rollback() {
+    run_ledger(async |cluster| {
+        restart_without_blocks(cluster).await;
+        let host = *list_non_guarantors(cluster, 0).last().unwrap();
+        cluster.kill([host]);
+        let (template, pair) = (prepare_small(cluster, 0), cluster.get_pair(0));
+        let forgery = cluster.forge(&template, RepeatedKey::ErasureRoot, pair, cluster.get_slot());
+        let peer = FaultyPeer::start(cluster, pair[0]);
+        join_all(
+            cluster
+                .list_running_hosts()
+                .into_iter()
+                .take(5)
+                .map(|host| peer.push_shard(host, &forgery)),
+        )
+        .await;
+        cluster.wait_for_slot(cluster.parameters().get_settled_slot(cluster.get_slot()) + 1).await;
+        cluster.restart([host]).await;
+        cluster.wait_slots(10).await;
+        assert!(cluster.get_host(host).get_status().unwrap().store.record_count > 0);
+        cluster.kill([host]);
+        cluster.wait_slots(1).await;
+        let saved = cluster.open_store(host).files().read_state("quarantined-reports").unwrap();
+        assert_eq!(saved.unwrap(), codec::encode(&vec![ListPosition::from(&forgery.guarantee)]));
+    });
+}
+
+#[test]
+fn survey_names_a_stored_shard_before_the_start_poll_has_ended() {
+    run_ledger(async |cluster| {
+        set_ledger_muted(cluster, cluster.list_hosts(), true);
+        let package = certify_small(cluster, 0).await;
+        cluster.wait_slots(1).await;
+        cluster.restart([0]).await;
+        cluster.wait_slots(2).await;
+        let key = GuaranteeKey::Report(package.report.hash());
+        let request = codec::encode(&SurveyRequest { key, after: ListPosition::from_slot(0) });
+        let client = cluster.create_client();
+        let reply = exchange(client.endpoint(), 0, kind::SURVEY_KEY, &[&request]).await.unwrap();
+        assert_eq!(codec::decode::<Vec<ListPosition>>(&reply[0]).unwrap().len(), 1);
     });
 }
 
@@ -178,7 +315,7 @@ fn votes_after_an_undecodable_record_are_replayed() {
 }
 
 /// Makes `hosts` send none of the ledger's requests, or all of them again.
-fn set_ledger_muted(cluster: &Cluster, hosts: impl Iterator<Item = HostIndex>, is_muted: bool) {
+pub fn set_ledger_muted(cluster: &Cluster, hosts: impl Iterator<Item = HostIndex>, is_muted: bool) {
     for host in hosts {
         cluster.get_host(host).behavior.lock().rewrite = Some(Box::new(move |context, message| {
             (!is_muted || context.kind != kind::LEDGER || !context.is_initiator).then_some(message)
@@ -212,6 +349,31 @@ fn validators_that_are_replaced_in_a_halt_keep_voting_and_may_stop_only_afterwar
         assert!(cluster.wait_until(30, |cluster| get_head(cluster, 5).closed_end > slot).await);
         count_released_validators(cluster).await;
         assert_eq!(count_released_validators(cluster).await, 2);
+    });
+}
+
+#[test]
+fn successors_on_empty_disks_start_no_second_ledger() {
+    run_with(ClusterConfig { epoch_count: 2, ..ClusterConfig::new(1, 6) }, async |cluster| {
+        let successors = Vec::from_iter((0..6).map(|index| cluster.replace_validator(index, 1)));
+        cluster.append_record(100, |_| {});
+        cluster.publish_schedule().await;
+        certify_small(cluster, 0).await;
+        cluster.wait_for_slot(cluster.parameters().get_epoch_start(7) + 1).await;
+        let old_head = get_head(cluster, 0);
+        cluster.kill(0..6);
+        cluster.restart(successors.clone()).await;
+        for &host in &successors {
+            let node = cluster.get_host(host).node.as_ref().unwrap();
+            node.schedule().extend(cluster.schedule.get_records(0, usize::MAX)).unwrap();
+        }
+        cluster.wait_slots(8).await;
+        assert!(successors.iter().all(|&host| get_head(cluster, host).height == 0));
+
+        cluster.restart(0..6).await;
+        let has_continued =
+            |cluster: &Cluster| get_head(cluster, successors[0]).height > old_head.height + 2;
+        assert!(cluster.wait_until(20, has_continued).await);
     });
 }
 

@@ -1,6 +1,9 @@
 //! The node's behaviour, seen from outside. All tests but `threads` run in virtual time.
 
+#![recursion_limit = "256"]
+
 mod addresses;
+mod aggregators;
 mod audits;
 mod authority;
 mod bad_input;
@@ -9,9 +12,11 @@ mod bundles;
 mod chains;
 mod clock_errors;
 mod cpu_order;
+mod denials;
+mod direct_path;
+mod dropped_records;
 mod early_shards;
 mod ended_schedule;
-mod exclusions;
 mod failover;
 mod false_assurances;
 mod false_listings;
@@ -19,16 +24,23 @@ mod false_lookups;
 mod false_mappings;
 mod faulty_third;
 mod final_answers;
+mod final_order;
 mod follow;
+mod follow_decisions;
 mod guaranteed_parents;
 mod guarantors;
 mod handover;
 mod history_admission;
 mod imports;
+mod known_outages;
 mod large_faults;
 mod late_guarantees;
 mod ledger;
 mod ledger_events;
+mod ledger_halts;
+mod ledger_reads;
+mod ledger_recovery;
+mod ledger_terms;
 mod outcomes;
 mod overload;
 mod parents_in_flight;
@@ -62,5 +74,7 @@ mod sync;
 mod takeovers;
 mod threads;
 mod tickets;
+mod timer_lag;
+mod transposed_files;
+mod uncertified;
 mod upgrades;
-mod withdrawal;

@@ -135,9 +135,8 @@ fn package_expires_only_once_a_quorum_has_excluded_it() {
     });
 }
 
-/// Without the builder's request, these validators close slots every 3 to 9 slots.
 #[test]
-fn waiting_builder_has_its_slot_closed_early() {
+fn package_expires_within_three_slots_of_its_settled_slot() {
     run_with(ClusterConfig::new(1, 96), async |cluster| {
         let (package, client) = (prepare_small(cluster, 0), cluster.create_client());
         let settled_slot = cluster.parameters().get_settled_slot(package.signed.anchor_slot);
@@ -212,7 +211,7 @@ fn full_disks_are_named_as_the_cause() {
         fill_disks(cluster, cluster.list_hosts());
         let package = prepare_small(cluster, 0);
         assert_failure(submit(cluster, &package.signed).await, UNKNOWN, "disk is full");
-        // An exclusion binds a validator only once it is on its disk.
+        // These disks also refuse votes, so the ledger is halted.
         cluster.hosts.iter().for_each(|host| host.disk.set_fault(None));
         assert_failure(submit(cluster, &package.signed).await, EXPIRED, "");
     });
@@ -319,7 +318,7 @@ fn work_is_not_anchored_again_if_its_signers_lose_their_disks_during_the_submiss
         cluster.kill([third]);
         for host in [first, second] {
             cluster.get_host(host).behavior.lock().rewrite = Some(Box::new(|context, message| {
-                (context.kind != kind::SUBMIT_AND_WATCH).then_some(message)
+                (!is_submission_kind(context.kind)).then_some(message)
             }));
         }
         let (client, builder) = (cluster.create_client(), PackageBuilder::compute(1));
@@ -360,8 +359,7 @@ fn false_refusals_of_its_guarantors_reject_no_valid_package() {
                 let refusal = codec::encode(&Status::Refused(reason.into()));
                 cluster.get_host(host).behavior.lock().rewrite =
                     Some(Box::new(move |context, message| {
-                        let is_status =
-                            context.kind == kind::SUBMIT_AND_WATCH && !context.is_initiator;
+                        let is_status = is_submission_kind(context.kind) && !context.is_initiator;
                         Some(if is_status { refusal.clone() } else { message })
                     }));
             }

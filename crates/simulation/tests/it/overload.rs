@@ -204,13 +204,16 @@ fn group_with_a_starved_and_a_slow_member_skips_no_package() {
 
 #[test]
 fn two_slow_members_divide_the_packages() {
-    for extra_percents in [[0, 100, 120], [0, 120, 140], [85, 85, 85]] {
-        run_with(build_config(), async |cluster| {
-            slow_down_group(cluster, extra_percents);
-            let offers = offer_to_both_cores(cluster, SLOT / 2, 2 * ROTATION_SLOTS).await;
-            let (offered_count, latencies) = (offers.len(), collect_latencies(offers).await);
-            assert_eq!(latencies.len(), offered_count, "{extra_percents:?}: {latencies:?}");
-        });
+    for seed in 1..=4 {
+        for extra_percents in [[0, 100, 120], [0, 120, 140], [85, 85, 85]] {
+            run_with(build_seeded_config(seed), async |cluster| {
+                slow_down_group(cluster, extra_percents);
+                let offers = offer_to_both_cores(cluster, SLOT / 2, 2 * ROTATION_SLOTS).await;
+                let (offered_count, latencies) = (offers.len(), collect_latencies(offers).await);
+                let case = format!("seed {seed}, {extra_percents:?}");
+                assert_eq!(latencies.len(), offered_count, "{case}: {latencies:?}");
+            });
+        }
     }
 }
 
@@ -518,6 +521,7 @@ fn refine_that_advances_across_a_rotation_is_submitted_once() {
         cluster.wait_slots(ROTATION_SLOTS - 1).await;
         sleep(SLOT * 3 / 4).await;
         assert_all_within(vec![builder.offer(cluster, SLOT * 9 / 10)], SLOT).await;
-        assert_eq!(builder.attempt_count.load(Relaxed), 1);
+        // One copy for each member of the first group.
+        assert_eq!(builder.attempt_count.load(Relaxed), 3);
     });
 }

@@ -265,13 +265,18 @@ fn uncertified_honest_copies_of_its_segments_root_do_not_hide_a_package() {
         let mut exporter = Exporter::certify(cluster).await;
         cluster.wait_slots(1).await;
         let (builder, group) = (cluster.create_client(), cluster.get_guarantors(0));
-        // A group that is cut off refuses packages, so only its messages to the others are stalled.
+        // A group that is cut off refuses packages, and so does one that waits for its assurers' replies.
+        // Its messages to the others are therefore emptied, so that they are refused at once.
         for host in group {
             let others = list_non_guarantors(cluster, 0);
             let other_ids = Vec::from_iter(others.into_iter().map(|other| get_peer(other).id));
             cluster.get_host(host).behavior.lock().rewrite =
                 Some(Box::new(move |context, message| {
-                    (!other_ids.contains(&context.peer)).then_some(message)
+                    Some(if other_ids.contains(&context.peer) {
+                        Default::default()
+                    } else {
+                        message
+                    })
                 }));
         }
         let timeout = cluster.parameters().slot_duration() / 2;

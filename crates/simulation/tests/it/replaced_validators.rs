@@ -4,13 +4,13 @@
 
 use std::slice::from_ref;
 
-use coreguard_client::{Client, Source};
+use coreguard_client::{Client, Source, Verdict};
 use coreguard_protocol::{
-    AddressAnnouncement, ChainView, EpochIndex, Signature, Slot, codec,
+    AddressAnnouncement, ChainView, CoreBudget, EpochIndex, Signature, Slot, codec,
     messages::{HandoverReply, kind},
 };
 use coreguard_simulation::{
-    Cluster, ClusterConfig, FaultyPeer, HostIndex, RepeatedKey, TestPackage,
+    Cluster, ClusterConfig, FaultyPeer, HostIndex, RepeatedKey, Route, TestPackage,
 };
 
 use crate::support::*;
@@ -92,10 +92,10 @@ fn replaced_validator_may_not_stop_because_it_was_temporarily_down() {
 }
 
 /// Two assurers lose their disks, which is P2's bound. The predecessor is always up, and one of the
-/// two other holders does not answer CE 214 for the successor's first `stall_slots`.
+/// two other holders does not answer `HISTORY_KINDS` for the successor's first `stall_slots`.
 fn check_handover_with_slow_confirmation(stall_slots: Slot) {
     run_replacement(async |cluster, _, successor| {
-        cluster.stall_replies(4, &[kind::GET_SEAL]);
+        cluster.stall_replies(4, HISTORY_KINDS);
         for host in [0, 1] {
             cluster.wipe_disk(host);
         }
@@ -141,7 +141,7 @@ fn replaced_validator_needs_a_valid_signature_of_a_successor_that_has_the_shards
 }
 
 #[test]
-fn shard_of_a_report_that_a_quorum_has_excluded_does_not_keep_a_replaced_validator() {
+fn shard_of_a_dropped_report_does_not_keep_a_replaced_validator() {
     run_with(ClusterConfig { epoch_count: 2, ..ClusterConfig::new(1, 6) }, async |cluster| {
         let (pair, slot) = (cluster.get_pair(0), cluster.get_slot());
         let (package, predecessor) =
@@ -169,6 +169,41 @@ fn shard_of_a_report_that_a_quorum_has_excluded_does_not_keep_a_replaced_validat
     });
 }
 
+#[test]
+fn group_that_exceeds_its_quota_does_not_keep_a_replaced_validator() {
+    run_with(ClusterConfig { epoch_count: 2, ..ClusterConfig::new(1, 9) }, async |cluster| {
+        let (template, pair, slot) =
+            (prepare_small(cluster, 0), cluster.get_pair(0), cluster.get_slot());
+        let hosts = Vec::from_iter(cluster.list_hosts().filter(|host| !pair.contains(host)));
+        let successor = cluster.replace_validator(hosts[0], 100);
+        cluster.publish_schedule().await;
+        cluster.restart([successor]).await;
+        let quota = CoreBudget::find(&*cluster.schedule, slot)
+            .unwrap()
+            .get_group_report_limit(&cluster.parameters().get_rotation(slot));
+        let forgeries = Vec::from_iter(
+            (0..3 * quota).map(|_| cluster.forge(&template, RepeatedKey::SegmentsRoot, pair, slot)),
+        );
+        // Each report has two holders. The pair claims it too and does not vote, so it stays pending.
+        let peers = pair.map(|host| FaultyPeer::start(cluster, host));
+        for (batch, hosts) in forgeries.chunks(quota).zip(hosts.chunks(2)) {
+            for (&host, forgery) in
+                hosts.iter().flat_map(|host| batch.iter().map(move |each| (host, each)))
+            {
+                peers[0].push_shard(host, forgery).await.unwrap();
+            }
+        }
+        for peer in &peers {
+            peer.distribute(Route::Listing, &forgeries).await;
+        }
+        cluster.wait_slots(80).await;
+        let (client, guarantee) = (cluster.create_client(), &forgeries[0].guarantee);
+        let verdict = client.fetch_verdict(0, slot, guarantee.package_hash()).await;
+        assert_eq!(verdict.unwrap(), Verdict::Pending);
+        assert!(fetch_may_stop(&client).await);
+    });
+}
+
 /// A pair pushes a report in `epoch` whose shards are not one encoding, so that only the predecessor
 /// can supply the successor's. The predecessor is down for the successor's first `outage_slots`.
 fn check_handover_of_invalid_encoding(epoch: EpochIndex, outage_slots: Slot) {
@@ -184,7 +219,9 @@ fn check_handover_of_invalid_encoding(epoch: EpochIndex, outage_slots: Slot) {
         let forgery = cluster.forge(&package, RepeatedKey::SegmentsRoot, pair, cluster.get_slot());
         let peer = FaultyPeer::start(cluster, pair[0]);
         for host in (0..6).filter(|&host| host != pair[0]) {
-            peer.push_shard(host, &forgery).await.unwrap();
+            let is_assured = peer.push_shard(host, &forgery).await.is_some();
+            assert_eq!(is_assured, cluster.get_holder(host, cluster.get_slot()) == host);
+            assert!(has_stored_shard(cluster, host, &forgery.guarantee));
         }
         drop(peer);
         cluster.restart([pair[0]]).await;
@@ -196,7 +233,7 @@ fn check_handover_of_invalid_encoding(epoch: EpochIndex, outage_slots: Slot) {
         cluster.wait_slots(10).await;
 
         let client = cluster.create_client();
-        assert!(cluster.list_assurers(&client, &forgery.guarantee).await.contains(&successor));
+        assert!(has_stored_shard(cluster, successor, &forgery.guarantee));
         assert!(fetch_may_stop(&client).await);
     });
 }
@@ -219,7 +256,7 @@ fn successor_of_a_silent_holder_does_not_help_to_close_a_slot() {
     run_replacement(async |cluster, package, successor| {
         cluster.kill([PREDECESSOR]);
         for host in [3, 4] {
-            cluster.stall_replies(host, &[kind::GET_SEAL]);
+            cluster.stall_replies(host, HISTORY_KINDS);
         }
         [0, 1].into_iter().for_each(|host| cluster.wipe_disk(host));
         cluster.restart([0, 1, 5, successor]).await;

@@ -2,25 +2,21 @@
 
 use std::{path::Path, sync::Arc, time::Duration};
 
-use coreguard_protocol::{
-    Slot,
-    messages::{SealScope, kind},
-};
-use coreguard_simulation::{Cluster, ClusterConfig, FaultyPeer, HostIndex, TestPackage};
+use coreguard_protocol::{Slot, codec, messages::kind};
+use coreguard_simulation::{Cluster, ClusterConfig, HostIndex, TestPackage};
 use coreguard_store::{FileSystem, MemoryFileSystem};
 use rand::{Rng, seq::IndexedRandom};
 use tokio::time::sleep;
 
 use crate::support::*;
 
-/// The sweep needs this many steps to reach a new package.
-const SWEEP_STEP_COUNT: Slot = 4;
+/// The network is idle for this long before its first package.
+const IDLE_SLOTS: Slot = 4 * 4_096;
 
 /// Returns certified packages of closed slots, and copies of host 0's disk before and after each.
 async fn create_history(cluster: &mut Cluster) -> (Vec<Arc<TestPackage>>, Vec<MemoryFileSystem>) {
-    let step_slots = SealScope::new(cluster.parameters(), 0..Slot::MAX, [].into()).anchor_slots.end;
     cluster.kill(0..6);
-    cluster.wait_slots(SWEEP_STEP_COUNT * step_slots).await;
+    cluster.wait_slots(IDLE_SLOTS).await;
     cluster.restart(0..6).await;
     cluster.wait_slots(10).await;
     let (mut packages, mut snapshots) = (Vec::new(), vec![cluster.get_host(0).disk.snapshot()]);
@@ -45,8 +41,6 @@ fn copy_file(source: &MemoryFileSystem, target: &MemoryFileSystem, path: &Path) 
 
 /// Starts `host`, and requires its shards of `packages` as soon as it says that it is whole.
 async fn check_start(cluster: &mut Cluster, host: HostIndex, packages: &[Arc<TestPackage>]) {
-    cluster.kill([host]);
-    let _ = cluster.get_host(host).disk.remove(Path::new("/data/state/sweep-slot"));
     cluster.restart([host]).await;
     let end_slot = cluster.get_slot() + 12;
     loop {
@@ -84,7 +78,7 @@ fn successive_losses_of_sections_lose_no_package_with_or_without_a_checkpoint() 
             let disk = cluster.get_host(host).disk.snapshot();
             for (path, _) in disk.list_files() {
                 if path.starts_with("/data/sections")
-                    || !has_checkpoint && path.ends_with("checkpoint")
+                    || !has_checkpoint && path.ends_with("custody-cursor")
                 {
                     disk.remove(&path).unwrap();
                 }
@@ -96,9 +90,8 @@ fn successive_losses_of_sections_lose_no_package_with_or_without_a_checkpoint() 
     });
 }
 
-/// Three exclusions of six could never be reversed.
 #[test]
-fn half_of_the_validators_lose_their_sections_together_and_exclude_nothing() {
+fn half_of_the_validators_lose_their_sections_together_and_regain_them() {
     run_with(create_config(), async |cluster| {
         let (packages, _) = create_history(cluster).await;
         for host in 0..3 {
@@ -117,44 +110,39 @@ fn half_of_the_validators_lose_their_sections_together_and_exclude_nothing() {
     });
 }
 
-/// Three holders cannot reverse an exclusion, but a fourth may be among the silent validators.
+/// Three of six hold the packages, and the ledger has a bare quorum.
 #[test]
-fn sweep_does_not_pass_a_lost_report_while_a_holder_is_down() {
+fn lost_reports_are_regained_while_a_holder_is_down() {
     run_with(create_config(), async |cluster| {
         let (packages, _) = create_history(cluster).await;
         for host in 0..2 {
             let disk = cluster.get_host(host).disk.snapshot();
             for (path, _) in disk.list_files() {
-                if path.starts_with("/data/sections") || path.ends_with("checkpoint") {
+                if path.starts_with("/data/sections") || path.ends_with("custody-cursor") {
                     disk.remove(&path).unwrap();
                 }
             }
             cluster.replace_disk(host, disk);
         }
         cluster.kill([5]);
-        cluster.restart(0..2).await;
-        // Readiness waits for the sweep, but not for the validator that is down.
-        assert!(cluster.get_host(1).get_status().unwrap().is_checking_history);
-        cluster.wait_slots(30).await;
         for host in 0..2 {
-            let status = cluster.get_host(host).get_status().unwrap();
-            assert!(status.custody.unsynced_slot_count > 0, "{:?}", status.custody);
-            assert!(!status.is_checking_history);
-        }
-        cluster.restart([5]).await;
-        cluster.wait_slots(30).await;
-        for host in 0..2 {
-            let custody = cluster.get_host(host).get_status().unwrap().custody;
-            assert!(custody.unsynced_slot_count == 0 && cluster.has_shards(host, &packages));
+            check_start(cluster, host, &packages).await;
         }
     });
 }
 
-/// The next save would replace the only copies of its withdrawals.
+/// The validator would hold the shards that release 0.3.0 has withdrawn.
 #[test]
 fn start_fails_while_read_errors_hide_both_copies_of_the_closure() {
     run_with(ClusterConfig::new(1, 6), async |cluster| {
-        cluster.wait_slots(30).await;
+        cluster.kill([0]);
+        cluster.wait_slots(1).await;
+        let closure = (1_u32, Vec::<u8>::new(), Vec::<u8>::new());
+        let checkpoint = codec::encode(&(&closure, None::<Slot>, Vec::<u8>::new()));
+        for (name, value) in [("closed-slots", codec::encode(&closure)), ("checkpoint", checkpoint)]
+        {
+            cluster.open_store(0).files().write_state(name, &value).expect("a writable disk");
+        }
         let disk = cluster.get_host(0).disk.snapshot();
         disk.make_block_unreadable(Path::new("/data/state/closed-slots"), 0);
         cluster.replace_disk(0, disk.snapshot());
@@ -167,48 +155,36 @@ fn start_fails_while_read_errors_hide_both_copies_of_the_closure() {
     });
 }
 
-/// Upgrades a successor from 6912f48, whose saved cursor is `lag_slots` behind the takeover, among
-/// peers without seals. `refusing_count` of them say so, and the others do not answer.
-fn check_successor_of_release_without_seals(
-    lag_slots: Slot,
-    refusing_count: u16,
-    is_assurance_expected: bool,
-) {
-    run_with(ClusterConfig { epoch_count: 5, ..ClusterConfig::new(1, 6) }, async |cluster| {
-        let package = certify_small(cluster, 0).await;
-        let takeover_slot = cluster.parameters().get_epoch_start(5);
-        let successor = cluster.replace_validator(0, 100);
-        cluster.publish_schedule().await;
-        cluster.restart([successor]).await;
-        cluster.wait_for_slot(takeover_slot + 40).await;
-        cluster.kill([0]);
-        (1..6).for_each(|host| cluster.stall_replies(host, &[kind::GET_SEAL]));
-        let peers =
-            Vec::from_iter((1..=refusing_count).map(|host| FaultyPeer::start(cluster, host)));
-        peers.iter().for_each(|peer| peer.set_unsupported_kinds(&[kind::GET_SEAL]));
-        let disk = cluster.get_host(successor).disk.snapshot();
-        for name in ["checkpoint", "closed-slots", "inherited-exclusions"] {
-            disk.remove(&Path::new("/data/state").join(name)).expect("a state file");
-        }
-        cluster.replace_disk(successor, disk);
-        let settled_end = (takeover_slot - lag_slots).to_le_bytes();
-        let result = cluster.open_store(successor).files().write_state("settled-end", &settled_end);
-        result.expect("a writable disk");
-        cluster.restart([successor]).await;
-        cluster.wait_slots(20).await;
-        let (client, request) = (cluster.create_client(), package.report.hash().0);
-        let reply = exchange(client.endpoint(), successor, kind::GET_ASSURANCE, &[&request]).await;
-        assert_eq!(reply.is_ok(), is_assurance_expected, "{reply:?}");
-    });
-}
-
+/// The successor has only the state files of 6912f48, whose cursor is at or before the takeover, and its
+/// predecessor has stopped.
 #[test]
 fn successor_of_a_release_without_seals_assures_its_shards_after_its_upgrade() {
-    check_successor_of_release_without_seals(0, 0, true);
-}
-
-#[test]
-fn successor_that_is_upgraded_just_after_its_takeover_assures_its_shards() {
-    check_successor_of_release_without_seals(1, 4, true);
-    check_successor_of_release_without_seals(1, 3, false);
+    for lag_slots in [0, 1] {
+        run_with(ClusterConfig { epoch_count: 5, ..ClusterConfig::new(1, 6) }, async |cluster| {
+            let package = certify_small(cluster, 0).await;
+            let takeover_slot = cluster.parameters().get_epoch_start(5);
+            let successor = cluster.replace_validator(0, 100);
+            cluster.publish_schedule().await;
+            cluster.restart([successor]).await;
+            cluster.wait_for_slot(takeover_slot + 40).await;
+            cluster.kill([0]);
+            let disk = cluster.get_host(successor).disk.snapshot();
+            for (path, _) in disk.list_files() {
+                if path.starts_with("/data/state") || path.starts_with("/data/ledger") {
+                    disk.remove(&path).expect("a listed file");
+                }
+            }
+            cluster.replace_disk(successor, disk);
+            let settled_end = (takeover_slot - lag_slots).to_le_bytes();
+            let result =
+                cluster.open_store(successor).files().write_state("settled-end", &settled_end);
+            result.expect("a writable disk");
+            cluster.restart([successor]).await;
+            cluster.wait_slots(20).await;
+            let (client, request) = (cluster.create_client(), package.report.hash().0);
+            let reply =
+                exchange(client.endpoint(), successor, kind::GET_ASSURANCE, &[&request]).await;
+            reply.expect("an assurance");
+        });
+    }
 }

@@ -2,20 +2,21 @@
 
 #![allow(clippy::unwrap_used, reason = "a panic fails the test")]
 
-use std::{path::Path, sync::Arc};
+use std::sync::Arc;
 
 use coreguard_client::{Cursor, Error, Follower, PackageFilter, Source};
 use coreguard_protocol::{
-    SCATTER_SLOTS, Slot, WorkPackageHash, codec,
+    Slot, WorkPackageHash, codec,
     messages::{
         GuaranteeKey, HandoverReply, HandoverStatement, ListPosition, ListRequest, ListResponse,
         SegmentsRequest, ShardRequest, kind,
     },
 };
+use coreguard_refine::BuiltinRefiner;
 use coreguard_simulation::{
     Cluster, ClusterConfig, FaultyPeer, HostIndex, RepeatedKey, TestPackage,
 };
-use coreguard_store::FileSystem;
+use coreguard_store::{Fault, FaultKind};
 
 use crate::support::*;
 
@@ -58,10 +59,8 @@ fn build_config() -> ClusterConfig {
     config
 }
 
-/// An open bug: see `journal/bugs/expired-package-stays-readable.md`.
 #[test]
-#[should_panic(expected = "the expired package is readable")]
-fn expired_package_is_refused_after_downtime_of_all_validators() {
+fn downtime_of_all_validators_does_not_count_as_retention() {
     run_with(build_config(), async |cluster| {
         let package = prepare_small(cluster, 0);
         let guarantee = certify(cluster, &package).await.guarantee().clone();
@@ -71,8 +70,54 @@ fn expired_package_is_refused_after_downtime_of_all_validators() {
         cluster.restart(cluster.list_hosts()).await;
         let expiry_slot = cluster.parameters().get_expiry_slot(guarantee.anchor_slot());
         cluster.wait_for_slot(expiry_slot + 4).await;
-        let result = cluster.create_client().fetch_bundle(&guarantee, Source::Shards).await;
-        assert!(result.is_err(), "the expired package is readable");
+        let client = cluster.create_client();
+        client.fetch_bundle(&guarantee, Source::Shards).await.unwrap();
+        client.collect_receipt(&guarantee).await.unwrap();
+        assert_eq!(fetch_listed_hashes(cluster).await.unwrap(), [package.hash()]);
+
+        cluster.wait_for_slot(expiry_slot + RETENTION_SLOTS / 2 + 4).await;
+        let error = client.fetch_bundle(&guarantee, Source::Shards).await.unwrap_err();
+        assert!(
+            matches!(error, Error::Recovery(coreguard_recovery::Error::Expired { .. })),
+            "{error}"
+        );
+        assert_eq!(fetch_listed_hashes(cluster).await.unwrap(), []);
+    });
+}
+
+#[test]
+fn full_disks_delete_expired_data() {
+    run_with(build_config(), async |cluster| {
+        let packages = [certify_small(cluster, 0).await];
+        cluster.wait_slots(2).await;
+        let fault = Fault { kind: FaultKind::NoFreeBlocks, after_operations: 0 };
+        cluster.hosts.iter().for_each(|host| host.disk.set_fault(Some(fault)));
+        cluster.wait_slots(RETENTION_SLOTS / 2).await;
+        cluster.restart(cluster.list_hosts()).await;
+        let expiry_slot = cluster.parameters().get_expiry_slot(packages[0].signed.anchor_slot);
+        cluster.wait_for_slot(expiry_slot - 1).await;
+        assert!((0..9).all(|host| cluster.has_shards(host, &packages)));
+        cluster.wait_slots(8).await;
+        assert!((0..9).all(|host| !cluster.has_shards(host, &packages)));
+    });
+}
+
+#[test]
+fn validator_whose_head_is_unconfirmed_deletes_nothing() {
+    run_with(build_config(), async |cluster| {
+        let packages = [certify_small(cluster, 0).await];
+        cluster.wait_slots(2).await;
+        let backup = cluster.get_host(0).disk.snapshot();
+        cluster.wait_slots(2 * RETENTION_SLOTS).await;
+        cluster.replace_disk(0, backup);
+        // Its five peers supply a head, but are no quorum.
+        cluster.kill(6..9);
+        cluster.restart([0]).await;
+        cluster.wait_slots(10).await;
+        assert!(get_retained_start(cluster, 0) > packages[0].signed.anchor_slot + 10);
+        assert!(cluster.has_shards(0, &packages));
+        cluster.restart([6]).await;
+        assert!(cluster.wait_until(5, |cluster| !cluster.has_shards(0, &packages)).await);
     });
 }
 
@@ -145,7 +190,7 @@ fn read_by_root_prefers_a_package_that_outlasts_it() {
         let found = client.find_guarantee(key).await.unwrap();
         assert_eq!(found.package_hash(), guarantees[1].package_hash());
 
-        // Both of these are still stored when the second expires.
+        // Both of these have expired by the client's clock, but not by the halted ledger.
         let (work, mut expiry_slot, mut key) = (build_work(cluster, 100), 0, key);
         for core in 0..2 {
             let package = cluster.prepare(core, work.clone());
@@ -154,6 +199,8 @@ fn read_by_root_prefers_a_package_that_outlasts_it() {
             );
             expiry_slot = cluster.parameters().get_expiry_slot(package.signed.anchor_slot);
         }
+        cluster.wait_for_slot(expiry_slot - 1).await;
+        cluster.kill(6..9);
         cluster.wait_for_slot(expiry_slot).await;
         client.fetch_segments_by_key(key, &[0]).await.unwrap();
     });
@@ -170,10 +217,9 @@ fn fast_client_clock_hides_nothing_while_a_third_is_down() {
         cluster.follow_host_time(3);
         let client = cluster.create_client();
         client.fetch_segments_by_key(GuaranteeKey::Package(package.hash()), &[0]).await.unwrap();
-        let result = client.find_first_retained_anchor(0).await;
-        assert!(matches!(result, Err(Error::TooFewAnswers { .. })), "{result:?}");
-        let result = client.list_guarantees(0, 0..Slot::MAX).await;
-        assert!(matches!(result, Err(Error::TooFewAnswers { .. })), "{result:?}");
+        assert_eq!(client.find_first_retained_anchor(0).await.unwrap(), 0);
+        let listed = client.list_guarantees(0, 0..Slot::MAX).await.unwrap();
+        assert_eq!(Vec::from_iter(listed.iter().map(|each| each.package_hash())), [package.hash()]);
     });
 }
 
@@ -198,20 +244,21 @@ fn fast_client_clock_gets_the_receipt_of_a_retained_package() {
 }
 
 #[test]
-fn validator_that_starts_after_the_retention_of_the_schedule_deletes_by_its_running_time() {
+fn validator_that_starts_after_the_retention_of_the_schedule_deletes_its_data() {
     run_with(ClusterConfig { epoch_count: 2, ..build_config() }, async |cluster| {
         let packages = [certify_small(cluster, 0).await];
         cluster.wait_slots(2).await;
         cluster.kill([0]);
         cluster.wait_slots(3 * RETENTION_SLOTS).await;
         cluster.restart([0]).await;
-        cluster.wait_slots(RETENTION_SLOTS).await;
-        assert!(cluster.has_shards(0, &packages));
-        assert!(cluster.wait_until(20, |cluster| !cluster.has_shards(0, &packages)).await);
+        assert!(
+            cluster
+                .wait_until(RETENTION_SLOTS + 20, |cluster| !cluster.has_shards(0, &packages))
+                .await
+        );
     });
 }
 
-const RUNNING_TIME_PATH: &str = "/data/state/running-time";
 const LONG_RETENTION_SLOTS: Slot = 150;
 /// Several times the slots of one seal request, and a whole number of epochs.
 const LONG_JUMP_SLOTS: Slot = 60_000;
@@ -236,24 +283,17 @@ fn is_complete(cluster: &Cluster, host: HostIndex) -> bool {
 }
 
 #[test]
-fn lost_running_time_after_a_shared_clock_jump_deletes_nothing_early() {
-    for (host_count, is_deleted) in [(1, false), (1, true), (6, false)] {
+fn lost_ledger_after_a_shared_clock_jump_deletes_nothing_early() {
+    for host_count in [1, 6] {
         run_with(build_long_config(10_000), async |cluster| {
             let packages = certify_and_jump(cluster, JUMP_SLOTS).await;
-            cluster.kill(0..host_count);
-            for host in 0..host_count {
-                let (disk, path) = (&cluster.get_host(host).disk, Path::new(RUNNING_TIME_PATH));
-                let (_, len) = disk.list_files().into_iter().find(|file| file.0 == path).unwrap();
-                (0..len).step_by(4_096).for_each(|offset| disk.make_block_unreadable(path, offset));
-                if is_deleted {
-                    disk.remove(path).unwrap();
-                }
-            }
+            (0..host_count).for_each(|host| remove_files(cluster, host, &["ledger/"]));
             cluster.restart(0..host_count).await;
             let is_lost = |cluster: &Cluster| !cluster.has_shards(0, &packages);
-            assert!(!cluster.wait_until(20, is_lost).await, "{host_count} hosts, {is_deleted}");
-            cluster.wait_slots(LONG_RETENTION_SLOTS).await;
-            assert!(is_lost(cluster));
+            assert!(!cluster.wait_until(LONG_RETENTION_SLOTS - 40, is_lost).await, "{host_count}");
+            // A new first block starts a whole retention period.
+            cluster.wait_slots(if host_count == 1 { 20 } else { 70 }).await;
+            assert!(is_lost(cluster), "{host_count} hosts");
         });
     }
 }
@@ -311,7 +351,7 @@ fn clocksource_jump_confirms_no_handover_of_a_missing_shard() {
         let client = cluster.create_client();
         let reply = exchange(client.endpoint(), 0, kind::CONFIRM_HANDOVER, &[&request]).await;
         let reply = codec::decode::<HandoverReply>(&reply.unwrap()[0]).unwrap();
-        assert!(matches!(reply, HandoverReply::GuaranteeMissing(_)), "{reply:?}");
+        assert_eq!(reply, HandoverReply::ShardMissing);
     });
 }
 
@@ -326,9 +366,10 @@ fn overtaken_package_is_listed() {
             let listed = client.list_guarantees(0, 0..Slot::MAX).await.unwrap();
             Vec::from_iter(listed.iter().map(|guarantee| guarantee.package_hash()))
         };
+        // The empty slots of the jumps cost few requests.
+        let start_time = tokio::time::Instant::now();
         assert_eq!(list_hashes().await, expected);
-        let (ranges, _) = client.find_listed_anchors(0..Slot::MAX).await.unwrap();
-        assert!(ranges.iter().map(|range| range.len()).sum::<usize>() < 1_000, "{ranges:?}");
+        assert!(start_time.elapsed() < cluster.parameters().slot_duration());
         cluster.kill(0..2);
         assert_eq!(list_hashes().await, expected);
         cluster.restart(0..2).await;
@@ -360,9 +401,7 @@ fn package_is_listed_after_a_jump_while_a_third_is_down() {
     }
 }
 
-/// An open bug: see `journal/bugs/jump-in-outage-stops-listing.md`.
 #[test]
-#[should_panic(expected = "the listing fails")]
 fn package_is_listed_after_a_jump_and_a_restart_while_a_third_is_down() {
     run_with(build_long_config(10_000), async |cluster| {
         let package = certify_small(cluster, 0).await;
@@ -387,24 +426,22 @@ async fn is_synced_for_listing(cluster: &mut Cluster, host: HostIndex) -> bool {
 }
 
 #[test]
-fn empty_disk_lists_no_open_slots_without_a_quorum() {
+fn empty_disk_hides_no_package_without_a_quorum() {
     run_with(build_long_config(10_000), async |cluster| {
-        certify_and_jump(cluster, JUMP_SLOTS).await;
+        let [package] = certify_and_jump(cluster, JUMP_SLOTS).await;
         cluster.kill(4..6);
         cluster.wipe_disk(0);
         cluster.restart([0]).await;
         cluster.set_clocks_ahead(2 * JUMP_SLOTS);
         cluster.wait_slots(30).await;
         assert!(is_synced_for_listing(cluster, 1).await);
-        assert!(!is_synced_for_listing(cluster, 0).await);
-        let result = fetch_listed_hashes(cluster).await;
-        assert!(matches!(result, Err(Error::TooFewListings { .. })), "{result:?}");
+        assert_eq!(fetch_listed_hashes(cluster).await.unwrap(), [package.hash()]);
     });
 }
 
 #[test]
 fn validator_that_missed_a_package_during_a_jump_does_not_deny_it_without_a_quorum() {
-    // In the second case, too few holders are left for host 0 to copy the guarantee.
+    // In the second case, only one holder is left, and the ledger shows the package.
     for wiped_hosts in [0..0, 2..4] {
         run_with(build_long_config(10_000), async |cluster| {
             cluster.wait_slots(30).await;
@@ -419,8 +456,8 @@ fn validator_that_missed_a_package_during_a_jump_does_not_deny_it_without_a_quor
             cluster.restart(wiped_hosts.clone()).await;
             cluster.isolate(&[]);
             cluster.wait_slots(30).await;
-            assert_eq!(cluster.has_shards(0, &packages), wiped_hosts.is_empty());
-            assert_eq!(is_synced_for_listing(cluster, 0).await, wiped_hosts.is_empty());
+            assert!(cluster.has_shards(0, &packages));
+            assert!(is_synced_for_listing(cluster, 0).await);
         });
     }
 }
@@ -440,9 +477,7 @@ async fn collect_hashes(cluster: &Cluster, follower: &mut Follower) -> Vec<WorkP
     hashes
 }
 
-/// An open bug: see `journal/bugs/follower-skips-overtaken-data.md`.
 #[test]
-#[should_panic(expected = "the overtaken package is not followed")]
 fn overtaken_package_is_followed() {
     run_with(build_long_config(10_000), async |cluster| {
         let [package] = certify_and_jump(cluster, JUMP_SLOTS).await;
@@ -467,19 +502,16 @@ fn new_follower_keeps_running_after_an_outage_of_two_thirds() {
 }
 
 #[test]
-fn cursor_before_deleted_packages_expires_although_two_thirds_have_lost_their_running_time() {
+fn cursor_before_deleted_packages_expires_although_two_thirds_have_lost_their_ledger() {
     run_with(build_long_config(10_000), async |cluster| {
         let (first, mut follower) = (certify_small(cluster, 0).await, create_follower(cluster));
         assert_eq!(collect_hashes(cluster, &mut follower).await, [first.hash()]);
         let cursor = follower.cursor().clone();
         drop(follower);
-        // A validator without a stored package would take the network's time as its running time.
         let packages = certify_series(cluster, LONG_RETENTION_SLOTS as usize + 50).await;
         assert!((0..6).all(|host| !cluster.has_shards(host, &packages[..1])));
         cluster.kill(cluster.list_hosts());
-        for host in &cluster.hosts[..4] {
-            host.disk.remove(Path::new(RUNNING_TIME_PATH)).unwrap();
-        }
+        (0..4).for_each(|host| remove_files(cluster, host, &["ledger/"]));
         cluster.restart(cluster.list_hosts()).await;
         cluster.wait_slots(30).await;
         let mut follower = cluster.create_client().follow(cursor).unwrap();
@@ -488,17 +520,13 @@ fn cursor_before_deleted_packages_expires_although_two_thirds_have_lost_their_ru
     });
 }
 
-/// An open bug: see `journal/bugs/overtaken-package-has-no-receipt.md`.
 #[test]
-#[should_panic(expected = "the overtaken package has no receipt")]
 fn receipt_of_an_overtaken_package_is_collected() {
     run_with(build_long_config(10_000), async |cluster| {
         let [package] = certify_and_jump(cluster, JUMP_SLOTS).await;
         let client = cluster.create_client();
         let guarantee = client.find_guarantee(GuaranteeKey::Package(package.hash())).await.unwrap();
-        let result = client.collect_receipt(&guarantee).await.map(drop);
-        assert!(matches!(result, Ok(()) | Err(Error::Overtaken(_))), "{result:?}");
-        result.expect("the overtaken package has no receipt");
+        client.collect_receipt(&guarantee).await.unwrap();
     });
 }
 
@@ -578,40 +606,20 @@ fn successor_waits_for_a_stopped_predecessor_whose_tenure_a_jump_has_overtaken()
     });
 }
 
-/// Release 0.2.0 writes the floor without tail copies.
-fn write_floor_as_earlier_release(cluster: &Cluster, host: u16) {
-    let files = cluster.open_store(host).files().clone();
-    let floor = files.read_state("time-floor").ok().flatten().expect("the host has saved a floor");
-    files.write_state("time-floor", &floor).expect("the disk has no fault");
-}
-
 #[test]
-fn upgrade_of_all_validators_at_once_does_not_delay_deletion() {
-    run_with(build_long_config(10_000), async |cluster| {
-        let packages = [certify_small(cluster, 0).await];
-        cluster.wait_slots(LONG_RETENTION_SLOTS).await;
-        cluster.kill(cluster.list_hosts());
-        cluster.wait_slots(1).await;
-        for host in cluster.list_hosts() {
-            write_floor_as_earlier_release(cluster, host);
-            cluster.get_host(host).disk.remove(Path::new(RUNNING_TIME_PATH)).unwrap();
-        }
-        cluster.restart(cluster.list_hosts()).await;
-        assert!(cluster.has_shards(0, &packages));
-        cluster.wait_slots(29).await;
-        assert!((0..6).all(|host| !cluster.has_shards(host, &packages)));
-    });
-}
-
-#[test]
-#[should_panic(expected = "the overtaken package is not imported")]
 fn overtaken_package_is_imported() {
     run_with(build_long_config(10_000), async |cluster| {
         let [parent] = certify_and_jump(cluster, JUMP_SLOTS).await;
         let work = build_work(cluster, 100).import(parent.hash(), 0);
         let (child, client) = (cluster.prepare(0, work), cluster.create_client());
-        let result = submit_to(&client, cluster.get_guarantors(0)[0], &child.signed).await;
-        assert!(result.is_ok(), "the overtaken package is not imported");
+        submit_to(&client, cluster.get_guarantors(0)[0], &child.signed).await.unwrap();
+
+        // The parent's root outlasts it, although the two anchors are many retention periods apart.
+        let guarantee = client.find_guarantee(GuaranteeKey::Package(child.hash())).await.unwrap();
+        cluster.wait_slots(LONG_RETENTION_SLOTS - 5).await;
+        assert!(!cluster.has_shards(0, &[parent]));
+        let audit = client.audit(&guarantee, Arc::new(BuiltinRefiner)).await.unwrap();
+        assert_eq!(audit.unverified_dependencies, []);
     });
 }
 
@@ -660,32 +668,6 @@ fn overtaken_report_that_only_the_predecessor_holds_does_not_block_its_release()
 }
 
 #[test]
-fn upgrade_after_a_rollback_does_not_delay_deletion() {
-    run_with(build_long_config(10_000), async |cluster| {
-        cluster.wait_slots(2 * LONG_RETENTION_SLOTS).await;
-        let packages = [certify_small(cluster, 0).await];
-        cluster.kill(cluster.list_hosts());
-        cluster.wait_slots(1).await;
-        let read_running_time = |host| cluster.open_store(host).files().read_state("running-time");
-        let running_times = Vec::from_iter(cluster.list_hosts().map(read_running_time));
-        cluster.restart(cluster.list_hosts()).await;
-        cluster.wait_slots(LONG_RETENTION_SLOTS - 10).await;
-        cluster.kill(cluster.list_hosts());
-        cluster.wait_slots(1).await;
-        // Release 0.2.0 leaves the running time as it is.
-        for (host, running_time) in cluster.list_hosts().zip(running_times) {
-            write_floor_as_earlier_release(cluster, host);
-            let files = cluster.open_store(host).files().clone();
-            files.write_state("running-time", &running_time.unwrap().unwrap()).unwrap();
-        }
-        cluster.restart(cluster.list_hosts()).await;
-        assert!(cluster.has_shards(0, &packages));
-        cluster.wait_slots(40).await;
-        assert!((0..6).all(|host| !cluster.has_shards(host, &packages)));
-    });
-}
-
-#[test]
 fn refills_in_the_first_retention_period_do_not_delay_deletion() {
     run_with(build_long_config(10_000), async |cluster| {
         let packages = [certify_small(cluster, 0).await];
@@ -702,13 +684,11 @@ fn refills_in_the_first_retention_period_do_not_delay_deletion() {
 }
 
 #[test]
-fn lost_running_time_is_no_upgrade_while_a_third_is_down() {
+fn lost_ledger_deletes_nothing_while_a_third_is_down() {
     run_with(build_long_config(10_000), async |cluster| {
         let packages = certify_and_jump(cluster, JUMP_SLOTS).await;
         cluster.kill(cluster.list_hosts());
-        for host in &cluster.hosts[..2] {
-            host.disk.remove(Path::new(RUNNING_TIME_PATH)).unwrap();
-        }
+        (0..2).for_each(|host| remove_files(cluster, host, &["ledger/"]));
         cluster.restart(0..4).await;
         cluster.wait_slots(20).await;
         assert!((0..4).all(|host| cluster.has_shards(host, &packages)));
@@ -737,103 +717,22 @@ fn refills_after_a_jump_do_not_delay_deletion() {
 }
 
 #[test]
-#[should_panic(expected = "deletion is late")]
 fn refills_of_two_thirds_after_a_jump_do_not_delay_deletion() {
     check_deletion_after_jump_and_refills(4);
 }
 
 #[test]
-fn two_thirds_without_a_running_time_do_not_outvote_a_jump() {
+fn two_thirds_without_a_ledger_do_not_outvote_a_jump() {
     // In the second case, the two validators whose times show the jump are down.
     for (killed_count, lost_count) in [(4, 4), (6, 4), (6, 6)] {
         run_with(build_long_config(10_000), async |cluster| {
             let packages = certify_and_jump(cluster, JUMP_SLOTS).await;
             cluster.kill(0..killed_count);
-            for host in &cluster.hosts[..lost_count.into()] {
-                host.disk.remove(Path::new(RUNNING_TIME_PATH)).unwrap();
-            }
+            (0..lost_count).for_each(|host| remove_files(cluster, host, &["ledger/"]));
             cluster.restart(0..lost_count).await;
             let is_lost =
                 |cluster: &Cluster| (0..4).any(|host| !cluster.has_shards(host, &packages));
             assert!(!cluster.wait_until(30, is_lost).await, "{killed_count} hosts were killed");
-        });
-    }
-}
-
-/// Removes the files of `state/` whose names start with one of `prefixes`, on all hosts.
-fn remove_state_files(cluster: &Cluster, prefixes: &[&str]) {
-    for host in &cluster.hosts {
-        for (path, _) in host.disk.list_files() {
-            let name = path.to_str().unwrap().strip_prefix("/data/state/");
-            if name.is_some_and(|name| prefixes.iter().any(|prefix| name.starts_with(prefix))) {
-                host.disk.remove(&path).unwrap();
-            }
-        }
-    }
-}
-
-/// Writes the cursor that release 0.1.0 saves, and that later releases leave in place.
-fn write_settled_ends(cluster: &Cluster, settled_end: Slot) {
-    for host in cluster.list_hosts() {
-        let store = cluster.open_store(host);
-        store.files().write_state("settled-end", &codec::encode(&settled_end)).unwrap();
-    }
-}
-
-#[test]
-fn lost_state_files_are_not_taken_for_an_upgrade() {
-    // In the second case, all state files are lost.
-    for prefixes in [&["running-time", "time-floor"][..], &[""]] {
-        run_with(build_long_config(10_000), async |cluster| {
-            let packages = certify_and_jump(cluster, JUMP_SLOTS).await;
-            cluster.kill(cluster.list_hosts());
-            cluster.wait_slots(1).await;
-            write_settled_ends(cluster, 0);
-            remove_state_files(cluster, prefixes);
-            cluster.restart(cluster.list_hosts()).await;
-            let is_lost =
-                |cluster: &Cluster| (0..6).any(|host| !cluster.has_shards(host, &packages));
-            assert!(!cluster.wait_until(30, is_lost).await, "lost files: {prefixes:?}");
-        });
-    }
-}
-
-#[test]
-fn restart_before_an_upgrade_is_confirmed_does_not_delay_deletion() {
-    run_with(build_long_config(10_000), async |cluster| {
-        let packages = [certify_small(cluster, 0).await];
-        cluster.wait_slots(LONG_RETENTION_SLOTS).await;
-        cluster.kill(cluster.list_hosts());
-        cluster.wait_slots(1).await;
-        cluster.list_hosts().for_each(|host| write_floor_as_earlier_release(cluster, host));
-        remove_state_files(cluster, &["running-time"]);
-        cluster.restart(cluster.list_hosts()).await;
-        cluster.wait_slots(3).await;
-        cluster.kill(cluster.list_hosts());
-        cluster.restart(cluster.list_hosts()).await;
-        assert!(cluster.has_shards(0, &packages));
-        cluster.wait_slots(29).await;
-        assert!((0..6).all(|host| !cluster.has_shards(host, &packages)));
-    });
-}
-
-#[test]
-fn upgrade_from_a_release_without_a_floor_does_not_delay_deletion() {
-    // The slots since the cursor's last save look like a clock jump, so they delay deletion.
-    for unsaved_slots in [0, 21] {
-        run_with(build_long_config(10_000), async |cluster| {
-            let packages = [certify_small(cluster, 0).await];
-            cluster.wait_slots(LONG_RETENTION_SLOTS).await;
-            let settle_delay = cluster.parameters().window_slots() + SCATTER_SLOTS + 1;
-            let settled_end = cluster.get_slot() - settle_delay - unsaved_slots;
-            cluster.kill(cluster.list_hosts());
-            cluster.wait_slots(1).await;
-            remove_state_files(cluster, &[""]);
-            write_settled_ends(cluster, settled_end);
-            cluster.restart(cluster.list_hosts()).await;
-            assert!(cluster.has_shards(0, &packages));
-            cluster.wait_slots(18 + unsaved_slots).await;
-            assert!((0..6).all(|host| !cluster.has_shards(host, &packages)), "{unsaved_slots}");
         });
     }
 }

@@ -9,7 +9,7 @@ use coreguard_protocol::{ChainView, EpochIndex, Schedule, Slot, ValIndex, messag
 use coreguard_runtime::TokioClock;
 use coreguard_simulation::{Cluster, ClusterConfig, FaultyPeer, HostIndex, TestPackage, get_peer};
 
-use crate::support::*;
+use crate::{schedule_conflicts::write_schedule_log, support::*};
 
 /// The only validator of the first record that is not replaced.
 const REMAINING_HOST: HostIndex = 5;
@@ -120,6 +120,28 @@ fn first_record_counts_for_nothing_after_its_retention_even_if_all_its_validator
     });
 }
 
+/// They run for long enough to close the package's slot, if they made blocks.
+#[test]
+fn replaced_validators_on_empty_disks_start_no_ledger_of_their_own() {
+    run_with(ClusterConfig { epoch_count: 2, ..ClusterConfig::new(1, 6) }, async |cluster| {
+        let successors = Vec::from_iter((0..6).map(|index| cluster.replace_validator(index, 1)));
+        cluster.append_record(100, |_| {});
+        cluster.publish_schedule().await;
+        cluster.restart(successors).await;
+        cluster.wait_for_slot(cluster.parameters().get_epoch_start(10)).await;
+        let key = GuaranteeKey::Package(certify_small(cluster, 0).await.hash());
+        cluster.kill(0..6);
+        restart_empty(cluster, 0..6).await;
+        cluster.wait_slots(40).await;
+        assert!(
+            (0..6).all(|host| cluster.get_host(host).get_status().unwrap().ledger.head.is_none())
+        );
+        let client = cluster.create_client();
+        client.list_guarantees(0, 0..Slot::MAX).await.unwrap_err();
+        client.confirm_absence(key).await.unwrap_err();
+    });
+}
+
 /// The host was down while all others were replaced, so it knows only the first record.
 #[test]
 fn replaced_validators_that_confirm_a_wrong_clock_expire_no_shard() {
@@ -212,6 +234,13 @@ async fn restart_empty(cluster: &mut Cluster, hosts: Range<HostIndex>) {
     cluster.restart(hosts).await;
 }
 
+/// As [`restart_empty`], but `host` keeps the schedule, which too few of the running peers could prove.
+async fn restart_with_only_records(cluster: &mut Cluster, host: HostIndex) {
+    cluster.wipe_disk(host);
+    write_schedule_log(cluster, host);
+    cluster.restart([host]).await;
+}
+
 /// Lets `hosts` claim a floor that is `lead_epochs` ahead of the true wall clock.
 fn start_liars(cluster: &mut Cluster, hosts: &[HostIndex], lead_epochs: u32) -> Vec<FaultyPeer> {
     let parameters = cluster.parameters();
@@ -227,7 +256,6 @@ async fn assert_stays_in_first_record(cluster: &Cluster, host: HostIndex) {
     let get_status = |cluster: &Cluster| cluster.get_host(host).get_status().unwrap();
     let has_moved = cluster.wait_until(24, |cluster| get_status(cluster).slot >= end_slot).await;
     assert!(!has_moved, "liars have moved the time of host {host}");
-    assert_eq!(get_status(cluster).sync.schedule_end_epoch, cluster.schedule.end_epoch());
 }
 
 fn check_restore(replaced_count: ValIndex, restored_hosts: Range<HostIndex>) {
@@ -247,7 +275,6 @@ fn empty_disks_take_the_offset_from_a_later_roster() {
 }
 
 #[test]
-#[should_panic(expected = "a restored validator does not sign")]
 fn empty_disk_takes_the_offset_after_all_its_peers_were_replaced() {
     check_restore(5, 5..6);
 }
@@ -278,6 +305,8 @@ fn third_of_liars_moves_no_time() {
         cluster.kill(6..9);
         restart_empty(cluster, 5..6).await;
         assert_stays_in_first_record(cluster, 5).await;
+        restart_with_only_records(cluster, 5).await;
+        assert_stays_in_first_record(cluster, 5).await;
     });
 }
 
@@ -302,17 +331,20 @@ fn roster_that_may_be_retired_moves_no_time() {
         let _peers = start_liars(cluster, &[4, 6, 7], FIRST_END_EPOCH + 50);
         restart_empty(cluster, 5..6).await;
         assert_stays_in_first_record(cluster, 5).await;
+        restart_with_only_records(cluster, 5).await;
+        assert_stays_in_first_record(cluster, 5).await;
     });
 }
 
 #[test]
-#[should_panic(expected = "liars have moved the time of host 5")]
 fn retired_roster_of_the_wall_clock_moves_no_time() {
     run_with_six(async |cluster| {
         replace_with_offset(cluster, 0..3).await;
         cluster.kill(cluster.list_running_hosts());
         let _peers = start_liars(cluster, &[0, 1, 2], FIRST_END_EPOCH + 50);
         restart_empty(cluster, 5..6).await;
+        assert_stays_in_first_record(cluster, 5).await;
+        restart_with_only_records(cluster, 5).await;
         assert_stays_in_first_record(cluster, 5).await;
     });
 }

@@ -2,7 +2,14 @@
 
 #![allow(clippy::unwrap_used, reason = "a panic fails the test")]
 
-use std::{path::PathBuf, sync::Arc, time::Duration};
+use std::{
+    path::PathBuf,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use coreguard_client::PackageBuilder;
 use coreguard_protocol::{ChainView, Reason, messages::kind};
@@ -84,6 +91,30 @@ fn start_fetches_a_parent_that_was_pending_at_the_last_save() {
     });
 }
 
+#[test]
+fn each_holder_of_a_new_parent_sends_one_request() {
+    run_with(ClusterConfig::new(1, 24), async |cluster| {
+        let request_count = Arc::new(AtomicUsize::new(0));
+        for host in cluster.list_hosts() {
+            let request_count = request_count.clone();
+            cluster.get_host(host).behavior.lock().rewrite =
+                Some(Box::new(move |context, message| {
+                    let is_request = context.kind == kind::GET_PACKAGE && context.is_initiator;
+                    request_count.fetch_add(is_request.into(), Relaxed);
+                    Some(message)
+                }));
+        }
+        certify_parent_and_child(cluster).await;
+        cluster.wait_slots(140).await;
+        let is_holder =
+            |&host: &HostIndex| !list_files(cluster, host, "parent-packages").is_empty();
+        let holder_count = cluster.list_hosts().filter(is_holder).count();
+        assert_eq!(holder_count, 16);
+        // The child's three guarantors may need the parent's package too.
+        assert!(request_count.load(Relaxed) <= holder_count + 3, "{request_count:?}");
+    });
+}
+
 /// Certifies packages, lets their slots close, and stops host 0 with two gaps in its index.
 async fn lose_two_runs(cluster: &mut Cluster) -> Vec<Arc<TestPackage>> {
     let mut packages = certify_series(cluster, 2).await;
@@ -157,9 +188,9 @@ fn section_that_was_lost_with_a_part_of_the_index_is_refilled_after_the_rebuild(
     run(async |cluster| {
         let packages = lose_two_runs(cluster).await;
         cluster.get_host(0).disk.remove(&list_files(cluster, 0, "/sections/")[0]).unwrap();
-        // Without these lists, host 0 can close new slots, but cannot refill old ones.
+        // Without guarantees, host 0 follows the ledger, but cannot refill old slots.
         cluster.get_host(0).behavior.lock().rewrite = Some(Box::new(|context, message| {
-            (context.kind != kind::GET_SLOT_LISTS || !context.is_initiator).then_some(message)
+            (context.kind != kind::FIND_GUARANTEES || !context.is_initiator).then_some(message)
         }));
         cluster.restart([0]).await;
         assert!(!cluster.wait_until(20, is_complete).await);

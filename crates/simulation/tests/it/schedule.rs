@@ -5,17 +5,12 @@
 use std::sync::Arc;
 
 use coreguard_client::SubmitOptions;
-use coreguard_protocol::{
-    ChainView, Hash, RecordList, ScheduleRecord,
-    codec::{self, Encode},
-    development,
-    messages::kind,
-};
+use coreguard_protocol::{ChainView, Hash, RecordList, ScheduleRecord, development};
 use coreguard_simulation::{Cluster, ClusterConfig};
 use coreguard_store::FileSystem;
 use rand::Rng;
 
-use crate::support::*;
+use crate::{schedule_conflicts::restart_without_ledgers, support::*};
 
 /// The encoded size of the roster of 1,023 validators with one rollup on each core.
 const FULL_ROSTER_LEN: usize = 95_000;
@@ -27,7 +22,7 @@ fn get_config() -> ClusterConfig {
 }
 
 /// Signs the record of one more epoch, with another program and a roster of full size.
-fn sign_edit(cluster: &mut Cluster) -> RecordList {
+fn sign_edit(cluster: &mut Cluster) {
     let (first_epoch, last) = (cluster.schedule.end_epoch(), cluster.schedule.get_last_record());
     let mut record =
         ScheduleRecord { first_epoch, epoch_count: 1, seed: cluster.rng.random(), ..last };
@@ -38,29 +33,15 @@ fn sign_edit(cluster: &mut Cluster) -> RecordList {
     roster.code_hashes.push(draw_hash().into());
     let authority = development::get_authority_seed().derive_signing_key();
     let records = RecordList(vec![record.sign(&cluster.schedule.network().id(), &authority)]);
-    cluster.schedule.extend(records.clone()).unwrap();
-    records
+    cluster.schedule.extend(records).unwrap();
 }
 
-/// Gives host 0 `edit_count` records, from which the others fetch them. All are then down until the
-/// fourth last of those epochs, and restart from their disks.
+/// Publishes `edit_count` records. All validators are then down until the fourth last of those epochs,
+/// and restart from their disks.
 async fn add_past_edits(cluster: &mut Cluster, edit_count: usize) {
-    for _ in 0..edit_count {
-        let records = sign_edit(cluster);
-        cluster.get_host(0).node.as_ref().unwrap().schedule().extend(records).unwrap();
-    }
-    let end_epoch = cluster.schedule.end_epoch();
-    let has_spread = |cluster: &Cluster| {
-        let mut statuses = cluster.hosts.iter().map(|host| host.get_status().unwrap());
-        statuses.all(|status| status.sync.schedule_end_epoch == end_epoch)
-    };
-    assert!(cluster.wait_until(50, has_spread).await);
-
-    let (client, offer) = (cluster.create_client(), sign_edit(cluster).encode());
-    for host in cluster.list_hosts() {
-        let stored_end = exchange(client.endpoint(), host, kind::OFFER_SCHEDULE, &[&offer]).await;
-        assert_eq!(stored_end, Ok(vec![codec::encode(&(end_epoch + 1))]));
-    }
+    (0..=edit_count).for_each(|_| sign_edit(cluster));
+    cluster.publish_schedule().await;
+    let end_epoch = cluster.schedule.end_epoch() - 1;
     cluster.kill(cluster.list_hosts());
     cluster.wait_for_slot(cluster.parameters().get_epoch_start(end_epoch - 4)).await;
     for host in cluster.list_hosts() {
@@ -84,7 +65,17 @@ fn network_certifies_after_5000_full_size_edits_and_a_new_client_downloads_no_mo
     run_with(get_config(), async |cluster| {
         add_past_edits(cluster, 10).await;
         let short_history_bytes = measure_first_submission(cluster).await;
-        add_past_edits(cluster, 4_990).await;
+        // Blocks would carry 475 MB, so the history is from before the first block.
+        (0..4_990).for_each(|_| sign_edit(cluster));
+        let end_epoch = cluster.schedule.end_epoch();
+        cluster.kill(cluster.list_hosts());
+        cluster.wait_for_slot(cluster.parameters().get_epoch_start(end_epoch - 5)).await;
+        restart_without_ledgers(cluster).await;
+        cluster.wait_slots(4).await;
+        cluster.wipe_disk(1);
+        cluster.restart([1]).await;
+        assert!(cluster.wait_until_signing(12).await);
+        assert_eq!(cluster.get_host(1).get_status().unwrap().sync.schedule_end_epoch, end_epoch);
         let long_history_bytes = measure_first_submission(cluster).await;
         assert!(
             long_history_bytes < short_history_bytes + FULL_ROSTER_LEN as u64,

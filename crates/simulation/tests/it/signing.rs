@@ -116,6 +116,14 @@ fn check_clocks_going_back(are_floors_lost: bool, expected: Reason) {
         if are_floors_lost {
             cluster.list_hosts().for_each(|host| cluster.cut_power(host));
             for host in cluster.list_hosts() {
+                // The ledger's head is a floor too.
+                let disk = cluster.get_host(host).disk.snapshot();
+                for (path, _) in disk.list_files() {
+                    if path.starts_with("/data/ledger") {
+                        disk.remove(&path).expect("a listed file");
+                    }
+                }
+                cluster.replace_disk(host, disk);
                 cluster
                     .open_store(host)
                     .files()

@@ -46,7 +46,13 @@ fn lost_disks_lower_the_holder_count() {
         certify_small(cluster, 0).await;
         cluster.wait_slots(30).await;
         cluster.kill([3]);
-        (0..3).for_each(|host| cluster.wipe_disk(host));
+        for host in 0..3 {
+            cluster.wipe_disk(host);
+            // Repair would restore their shards.
+            cluster.get_host(host).behavior.lock().rewrite = Some(Box::new(|context, message| {
+                (!is_shard_kind(context.kind)).then_some(message)
+            }));
+        }
         cluster.restart(0..3).await;
         cluster.wait_slots(30).await;
         assert_eq!(sample_counts(cluster).await, [2]);
@@ -212,17 +218,17 @@ fn one_cut_link_keeps_the_quorum_and_an_outage_is_no_partition() {
     });
 }
 
-/// Replaces `host` with a server that answers only CE 209 and 210. Like release 0.1.0, it lacks the
-/// custody status and the ranges of the schedule.
-fn emulate_oldest_release(cluster: &mut Cluster, host: ValIndex) {
+/// Replaces `host` with a server that answers only CE 209 and 233. It lacks the custody status
+/// and the ledger.
+fn emulate_earlier_release(cluster: &mut Cluster, host: ValIndex) {
     let status = codec::encode(&cluster.get_host(host).get_status().unwrap().sync);
     let (endpoint, schedule) = (cluster.impersonate(host), cluster.schedule.clone());
     tokio::spawn(async move {
         while let Some(Incoming { kind, mut stream, .. }) = endpoint.accept().await {
             let reply = match (kind, stream.receive_optional(usize::MAX).await) {
                 (kind::GET_NODE_STATUS, _) => status.clone(),
-                (kind::GET_SCHEDULE, Ok(Some(request))) => {
-                    codec::encode(&schedule.get_record_message(codec::decode(&request).unwrap()))
+                (kind::GET_SCHEDULE_RANGE, Ok(Some(request))) => {
+                    schedule.encode_page(&codec::decode(&request).unwrap())
                 }
                 _ => {
                     stream.reset(Refusal::from(Reason::Unsupported).to_stream_code());
@@ -236,13 +242,12 @@ fn emulate_oldest_release(cluster: &mut Cluster, host: ValIndex) {
 }
 
 #[test]
-fn validators_of_the_oldest_release_answer_and_have_a_quorum() {
+fn validators_of_an_earlier_release_answer_and_have_a_quorum() {
     run_with(ClusterConfig { epoch_count: 2, ..ClusterConfig::new(1, 6) }, async |cluster| {
-        // One reply of CE 210 has at most 32 records.
         (0..40).for_each(|_| cluster.append_record(1, |_| {}));
         cluster.publish_schedule().await;
         cluster.wait_for_slot(cluster.parameters().get_epoch_start(4)).await;
-        (0..6).for_each(|host| emulate_oldest_release(cluster, host));
+        (0..6).for_each(|host| emulate_earlier_release(cluster, host));
         let client = crate::retired_rosters::create_new_client(cluster);
         let status = client.fetch_network_status().await.unwrap();
         assert_eq!((status.epoch.index(), status.count_assuring()), (4, 6));

@@ -122,14 +122,27 @@ fn partition_that_confirms_its_own_wrong_clock_deletes_nothing() {
 }
 
 #[test]
-fn data_expires_while_a_third_of_the_validators_is_down() {
+fn data_expires_while_a_quorum_is_up() {
     run_with(build_config(16), async |cluster| {
         let packages = certify_series(cluster, 1).await;
-        cluster.kill(4..6);
-        cluster.restart(0..4).await;
+        cluster.kill([5]);
+        cluster.restart(0..5).await;
         let expiry_slot = cluster.parameters().get_expiry_slot(packages[0].signed.anchor_slot);
         cluster.wait_for_slot(expiry_slot + 3).await;
-        assert!((0..4).all(|host| !cluster.has_shards(host, &packages)));
+        assert!((0..5).all(|host| !cluster.has_shards(host, &packages)));
+    });
+}
+
+#[test]
+fn halted_ledger_deletes_nothing() {
+    run_with(build_config(16), async |cluster| {
+        let packages = certify_series(cluster, 2).await;
+        cluster.kill(4..6);
+        cluster.wait_slots(60).await;
+        check_readable(cluster, &packages).await;
+        cluster.restart([4]).await;
+        let is_deleted = |cluster: &Cluster| count_records(cluster) == [0; 5];
+        assert!(cluster.wait_until(cluster.parameters().get_expiry_slot(0), is_deleted).await);
     });
 }
 
@@ -143,6 +156,10 @@ fn data_expires_at_the_end_of_retention_and_not_before() {
         check_readable(cluster, &packages).await;
         cluster.wait_for_slot(expiry_slot).await;
         assert_eq!(count_records(cluster), [1; 6]);
+        let has_ended = |cluster: &Cluster| {
+            (0..6).all(|host| get_retained_start(cluster, host) > guarantee.anchor_slot())
+        };
+        assert!(cluster.wait_until(2, has_ended).await);
         let assert_expired = |error: Error| {
             assert!(
                 matches!(error, Error::Recovery(coreguard_recovery::Error::Expired { .. })),

@@ -4,11 +4,11 @@
 
 use std::{slice::from_ref, sync::Arc, time::Duration};
 
-use coreguard_client::{SubmitError, SubmitOptions};
+use coreguard_client::{SubmitError, SubmitOptions, Verdict};
 use coreguard_coding::EncodedPackage;
 use coreguard_protocol::{
     Slot, codec,
-    messages::{GuaranteeKey, ListPosition, MAX_REQUESTED_POSITIONS, Seal, kind},
+    messages::{GuaranteeKey, MAX_REQUESTED_POSITIONS, kind},
 };
 use coreguard_simulation::{
     Cluster, ClusterConfig, FaultyPeer, Forgery, HostIndex, RepeatedKey, Route, TestPackage,
@@ -62,47 +62,32 @@ async fn create_split_report(
 }
 
 #[test]
-fn validator_that_excluded_a_package_gets_its_shard_after_repair_has_certified_it() {
-    let mut config = ClusterConfig { epoch_count: 1_000_000, ..ClusterConfig::new(1, 6) };
-    config.parameters.retention_slots = 10_000_000;
-    run_with(config, async |cluster| {
-        // A sweep then takes longer than this test waits.
-        cluster.set_clocks_ahead(600_000);
-        assert!(cluster.wait_until_signing(100).await);
-        cluster.wait_slots(20).await;
-        cluster.wait_for_rotation().await;
-        let (package, holders) = create_split_report(cluster, 2).await;
-        let excluders = Vec::from_iter(cluster.list_hosts().filter(|host| !holders.contains(host)));
-        for &host in &excluders[..2] {
-            assert!(!cluster.has_shards(host, from_ref(&package)));
-        }
-        for &host in &excluders[..2] {
-            cluster.wipe_disk(host);
-            cluster.restart([host]).await;
-            wait_for_shards(cluster, host, from_ref(&package), 40).await;
-        }
-        wait_for_shards(cluster, excluders[2], from_ref(&package), 16).await;
-    });
-}
-
-#[test]
 fn successor_takes_over_the_shard_of_an_undecided_report_and_does_not_assure_it() {
     run_with(create_config(120), async |cluster| {
-        let (package, holders) = create_split_report(cluster, 2).await;
+        // Three of six hold shards that are not one encoding, so no repair decides the report.
+        let (package, pair) = (prepare_small(cluster, 0), cluster.get_pair(0));
+        let forgery = cluster.forge(&package, RepeatedKey::SegmentsRoot, pair, cluster.get_slot());
+        let (peer, holders) =
+            (FaultyPeer::start(cluster, pair[0]), list_non_guarantors(cluster, 0));
+        for &host in &holders {
+            peer.push_shard(host, &forgery).await.unwrap();
+        }
+        drop(peer);
         let successor = cluster.replace_validator(holders[1], 100);
+        cluster.restart([pair[0]]).await;
         cluster.publish_schedule().await;
         cluster.restart([successor]).await;
         cluster.wait_for_slot(146).await;
-        let client = cluster.create_client();
+        let (client, guarantee) = (cluster.create_client(), &forgery.guarantee);
         assert!(client.fetch_network_status().await.unwrap().replaced_validators[0].may_stop);
-        assert!(cluster.has_shards(successor, from_ref(&package)));
+        assert!(has_stored_shard(cluster, successor, guarantee));
 
         cluster.kill([holders[1]]);
         cluster.restart([successor]).await;
         cluster.wait_slots(20).await;
-        assert!(!is_assured_by(cluster, successor, &package).await);
-        let guarantee = client.find_guarantee(GuaranteeKey::Report(package.report.hash())).await;
-        assert!(!client.is_package_excluded(&guarantee.unwrap()).await.unwrap());
+        assert!(!cluster.list_assurers(&client, guarantee).await.contains(&successor));
+        let verdict = client.fetch_verdict(0, guarantee.anchor_slot(), guarantee.package_hash());
+        assert_eq!(verdict.await.unwrap(), Verdict::Pending);
     });
 }
 
@@ -270,32 +255,6 @@ fn uncertified_guarantee_leaves_no_successor_incomplete_after_a_release() {
 }
 
 #[test]
-fn slots_close_after_the_loss_of_most_keys_only_once_operators_declare_it() {
-    run_with(ClusterConfig { epoch_count: 2, ..ClusterConfig::new(1, 9) }, async |cluster| {
-        let package = certify_small(cluster, 0).await;
-        cluster.wait_slots(2).await;
-        let successors = Vec::from_iter((0..5).map(|index| cluster.replace_validator(index, 1)));
-        cluster.append_record(100, |_| {});
-        cluster.publish_schedule().await;
-        cluster.kill(0..5);
-        cluster.restart(successors.clone()).await;
-        cluster.wait_for_slot(100).await;
-        let unsent_package = prepare_small(cluster, 0);
-        cluster.wait_slots(40).await;
-        assert!(!cluster.get_host(5).get_status().unwrap().custody.is_complete_before(100));
-
-        for &host in &successors {
-            declare_predecessor_lost(cluster, host);
-        }
-        cluster.restart(successors.clone()).await;
-        expect_expiry(cluster, &unsent_package).await;
-        for host in successors {
-            wait_for_shards(cluster, host, from_ref(&package), 40).await;
-        }
-    });
-}
-
-#[test]
 fn package_that_a_dead_validator_leaves_undecided_expires_once_it_is_declared_lost() {
     run_with(create_config(60), async |cluster| {
         let (package, group) = (prepare_small(cluster, 0), cluster.get_guarantors(0));
@@ -354,31 +313,7 @@ fn certified_package_is_confirmed_with_a_third_down_and_an_uncertified_one_is_no
 }
 
 #[test]
-fn validator_that_omits_a_report_and_calls_it_missing_cancels_no_other_vote() {
-    run_with(ClusterConfig::new(1, 6), async |cluster| {
-        let package = prepare_small(cluster, 0);
-        let guarantee = certify(cluster, &package).await.guarantee().clone();
-        let position = ListPosition::from(&guarantee);
-        cluster.get_host(5).behavior.lock().rewrite = Some(Box::new(move |context, message| {
-            Some(match context.kind {
-                _ if context.is_initiator => message,
-                kind::GET_SEAL => codec::encode(&Seal {
-                    digests: Some([].into()),
-                    ..codec::decode(&message).unwrap()
-                }),
-                kind::LIST_MISSING_SHARDS => codec::encode(&vec![position]),
-                _ => message,
-            })
-        }));
-        cluster.wait_slots(40).await;
-        cluster.kill([4, 5]);
-        let results = cluster.create_client().check_certified(&[guarantee]).await;
-        assert_eq!(results.unwrap(), [Some(true)]);
-    });
-}
-
-#[test]
-fn report_that_is_admitted_after_the_count_of_its_slot_is_not_confirmed() {
+fn report_that_all_store_and_only_half_hold_is_not_confirmed() {
     run_with(ClusterConfig::new(1, 6), async |cluster| {
         let (package, group) = (prepare_small(cluster, 0), cluster.get_guarantors(0));
         let others = list_non_guarantors(cluster, 0);
@@ -392,23 +327,15 @@ fn report_that_is_admitted_after_the_count_of_its_slot_is_not_confirmed() {
         // They admit the report once the third holder is back, but never get a shard.
         for &host in &others {
             cluster.get_host(host).behavior.lock().rewrite = Some(Box::new(|context, message| {
-                (!is_shard_kind(context.kind) || !context.is_initiator).then_some(message)
+                (!is_shard_kind(context.kind)).then_some(message)
             }));
         }
         cluster.restart([group[2]]).await;
         cluster.wait_slots(16).await;
         let client = cluster.create_client();
-        let position = ListPosition {
-            anchor_slot: package.signed.anchor_slot,
-            report_hash: package.report.hash(),
-        };
-        for host in others {
-            let request = codec::encode(&package.report.hash());
-            exchange(client.endpoint(), host, kind::GET_REPORT, &[&request]).await.unwrap();
-            let request = codec::encode(&position);
-            let reply = exchange(client.endpoint(), host, kind::CHECK_CERTIFIED, &[&request]).await;
-            assert_eq!(reply, Ok(vec![codec::encode(&vec![false])]));
-        }
+        let key = GuaranteeKey::Report(package.report.hash());
+        let results = client.check_certified(&[client.find_guarantee(key).await.unwrap()]).await;
+        assert_eq!(results.unwrap(), [None]);
     });
 }
 
@@ -421,21 +348,33 @@ fn empty_disk_among_two_thirds_leaves_no_package_undecided() {
 }
 
 #[test]
-#[should_panic(expected = "is complete without the shard")]
 fn complete_validator_has_a_package_as_soon_as_repair_has_certified_it() {
     run_with(ClusterConfig::new(1, 6), async |cluster| {
-        let (package, holders) = create_split_report(cluster, 2).await;
-        let excluders = Vec::from_iter(cluster.list_hosts().filter(|host| !holders.contains(host)));
-        for &host in &excluders[..2] {
-            cluster.wipe_disk(host);
-            cluster.restart([host]).await;
-            wait_for_shards(cluster, host, from_ref(&package), 40).await;
+        let (package, holders) = (prepare_small(cluster, 0), cluster.get_guarantors(0));
+        let others = list_non_guarantors(cluster, 0);
+        cluster.kill(others.clone());
+        submit_to(&cluster.create_client(), holders[0], &package.signed).await.unwrap_err();
+        cluster.wait_slots(30).await;
+        let host = others[2];
+        cluster.get_host(host).behavior.lock().rewrite =
+            Some(Box::new(|context, message| (!is_shard_kind(context.kind)).then_some(message)));
+        cluster.restart(others).await;
+        let (client, anchor_slot) = (cluster.create_client(), package.signed.anchor_slot);
+        let deadline = cluster.get_slot() + 40;
+        while !matches!(
+            client.fetch_verdict(0, anchor_slot, package.hash()).await,
+            Ok(Verdict::Certified(_))
+        ) {
+            assert!(cluster.get_slot() < deadline, "repair does not certify the package");
+            cluster.wait_slots(1).await;
         }
-        let host = excluders[2];
-        let end = cluster.get_host(host).get_status().unwrap().custody.complete_anchor_end;
-        assert!(
-            end <= package.signed.anchor_slot || cluster.has_shards(host, from_ref(&package)),
-            "host {host} is complete without the shard"
-        );
+        for _ in 0..20 {
+            cluster.wait_slots(1).await;
+            let end = cluster.get_host(host).get_status().unwrap().custody.complete_anchor_end;
+            assert!(!cluster.has_shards(host, from_ref(&package)));
+            assert!(end <= package.signed.anchor_slot, "host {host} is complete without the shard");
+        }
+        cluster.get_host(host).behavior.lock().rewrite = None;
+        wait_for_shards(cluster, host, from_ref(&package), 80).await;
     });
 }

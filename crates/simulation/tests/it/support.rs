@@ -8,7 +8,8 @@ use bytes::Bytes;
 use coreguard_client::{Client, PackageBuilder, SignedPackage, Source, SubmitOptions};
 use coreguard_network::{Endpoint, TrafficClass};
 use coreguard_protocol::{
-    Assurance, CoreIndex, Reason, Refusal, VerifiedGuarantee, VerifiedReceipt, WorkReport, codec,
+    Assurance, CoreIndex, Reason, Refusal, Slot, VerifiedGuarantee, VerifiedReceipt, WorkReport,
+    codec,
     messages::{GuaranteeKey, ShareHeader, kind},
 };
 use coreguard_request::find_refusal;
@@ -18,6 +19,9 @@ use tokio::time::Instant;
 
 /// An unknown root takes the longest: peers are asked for a second.
 const MAX_REFUSAL_DELAY: Duration = Duration::from_millis(1_500);
+
+/// An extrinsic of this length is too long for the direct path, so it goes to a lead.
+pub const LEAD_UPLOAD_LEN: usize = 1_500_000;
 
 /// Runs `scenario` on nine validators.
 pub fn run(scenario: impl AsyncFnOnce(&mut Cluster)) {
@@ -187,6 +191,34 @@ pub async fn wait_for_shards(
 }
 
 /// Returns whether a validator can request its shard on a stream of `stream_kind`.
+/// Returns the `retained_start` of the head of `host`.
+pub fn get_retained_start(cluster: &Cluster, host: HostIndex) -> Slot {
+    let head = cluster.get_host(host).get_status().and_then(|status| status.ledger.head);
+    head.map_or(0, |head| head.retained_start)
+}
+
+/// Kills `host`, and removes the files of its data directory whose paths start with one of `prefixes`.
+pub fn remove_files(cluster: &mut Cluster, host: HostIndex, prefixes: &[&str]) {
+    let disk = cluster.get_host(host).disk.clone();
+    cluster.replace_disk(host, disk.clone());
+    for (path, _) in disk.list_files() {
+        let name = path.to_str().unwrap().strip_prefix("/data/").unwrap();
+        if prefixes.iter().any(|prefix| name.starts_with(prefix)) {
+            coreguard_store::FileSystem::remove(&disk, &path).unwrap();
+        }
+    }
+}
+
+/// Returns whether the disk of `host` has a shard of `guarantee`, which it may be forbidden to assure.
+pub fn has_stored_shard(cluster: &Cluster, host: HostIndex, guarantee: &VerifiedGuarantee) -> bool {
+    let disk = Arc::new(cluster.get_host(host).disk.clone());
+    let locations = coreguard_store::locate_shards(disk, "/data".as_ref()).unwrap();
+    locations.iter().any(|location| location.entry.report_hash == guarantee.report_hash().0)
+}
+
+/// The requests from which a validator learns of the reports that it lacks.
+pub const HISTORY_KINDS: &[u8] = &[kind::LEDGER, kind::LIST_GUARANTEES, kind::CHECK_SHARDS];
+
 pub fn is_shard_kind(stream_kind: u8) -> bool {
     stream_kind < 200 || [kind::COPY_SHARDS, kind::REPAIR_SHARDS].contains(&stream_kind)
 }
@@ -206,14 +238,7 @@ pub async fn count_idle_tasks(cluster: &Cluster) -> usize {
     count_tasks().min(earlier_count)
 }
 
-/// Starts `hosts`, whose empty disks seal slots only with a quorum. Host `silent_host` completes that
-/// quorum, but tells them nothing of its history.
-pub async fn start_with_quorum(
-    cluster: &mut Cluster,
-    hosts: impl IntoIterator<Item = HostIndex>,
-    silent_host: HostIndex,
-) {
-    cluster.stall_replies(silent_host, &[kind::GET_SEAL]);
-    cluster.restart(hosts).await;
-    cluster.wait_slots(4).await;
+/// Returns whether a stock client submits packages on streams of `stream_kind`.
+pub fn is_submission_kind(stream_kind: u8) -> bool {
+    [kind::SUBMIT_AND_WATCH, kind::SUBMIT_DIRECT].contains(&stream_kind)
 }

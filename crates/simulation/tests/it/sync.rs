@@ -93,7 +93,7 @@ fn backfill_requests_each_guarantee_once() {
 
 /// Each slot also has entries that the disk holds already, between those that it lacks.
 #[test]
-fn backfill_copies_and_confirms_a_page_once() {
+fn backfill_copies_a_page_once_and_polls_no_holder() {
     run(async |cluster| {
         let mut packages = Vec::new();
         for core in [0, 1, 2, 0, 1, 2] {
@@ -116,11 +116,7 @@ fn backfill_copies_and_confirms_a_page_once() {
         let kinds = Vec::from_iter(requests.try_iter());
         let count_requests = |kind| kinds.iter().filter(|&&other| other == kind).count();
         assert_eq!(count_requests(kind::FIND_GUARANTEES), 1);
-        assert_eq!(count_requests(kind::GET_SLOT_LISTS), 1, "{kinds:?}");
-        // The round that admits them asks each peer at most once.
-        let admission_kinds = kinds.iter().take_while(|&&kind| kind != kind::FIND_GUARANTEES);
-        let seal_count = admission_kinds.filter(|&&kind| kind == kind::GET_SEAL).count();
-        assert!((1..=8).contains(&seal_count), "{kinds:?}");
+        assert_eq!(count_requests(kind::CHECK_SHARDS), 0, "{kinds:?}");
     });
 }
 

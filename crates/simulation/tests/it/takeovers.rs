@@ -1,21 +1,29 @@
-//! A takeover loses neither the exclusions nor the shards of its index.
+//! A takeover loses neither the undecided entries nor the shards of its index.
 
 #![allow(clippy::unwrap_used, reason = "a panic fails the test")]
 
-use std::{slice::from_ref, sync::Arc, time::Duration};
+use std::{
+    slice::from_ref,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use coreguard_client::{Cursor, PackageFilter};
 use coreguard_coding::EncodedPackage;
+use coreguard_ledger::{Entry, Inherited};
 use coreguard_network::simulation::Link;
 use coreguard_protocol::{
     ChainView, Slot, codec,
-    messages::{GuaranteeKey, GuaranteeLookup, Seal, kind},
+    messages::{GuaranteeKey, GuaranteeLookup, kind},
 };
 use coreguard_simulation::{
     Cluster, ClusterConfig, FaultyPeer, Forgery, HostIndex, RepeatedKey, Route, TestPackage,
     get_peer,
 };
-use coreguard_store::{Fault, FaultKind, FileSystem};
+use coreguard_store::{Fault, FaultKind};
 
 use crate::{
     follow::collect_hashes,
@@ -39,13 +47,8 @@ async fn replace_validators(cluster: &mut Cluster, indices: &[HostIndex]) -> Vec
     successors
 }
 
-/// Keeps every validator from counting a quorum of shard holders, so that successors need seals.
-fn prevent_confirmations(cluster: &Cluster) {
-    [3, 4].into_iter().for_each(|host| cluster.stall_replies(host, &[kind::LIST_MISSING_SHARDS]));
-}
-
 /// Certifies a package, and replaces hosts 0 and 1, which are down with their successors at the
-/// takeovers. The successors then start beside `liar_count` validators that exclude every report.
+/// takeovers. The successors then start beside `liar_count` validators that deny every shard.
 async fn start_successors_beside_liars(
     cluster: &mut Cluster,
     has_copied_early: bool,
@@ -61,11 +64,7 @@ async fn start_successors_beside_liars(
         cluster.get_host(host).behavior.lock().rewrite = Some(Box::new(|context, message| {
             Some(match context.kind {
                 _ if context.is_initiator => message,
-                kind::GET_SEAL => {
-                    let digests = Some([].into());
-                    codec::encode(&Seal { digests, ..codec::decode(&message).unwrap() })
-                }
-                kind::CHECK_SHARDS | kind::CHECK_CERTIFIED => codec::encode(&vec![false]),
+                kind::CHECK_SHARDS => codec::encode(&vec![false]),
                 _ => message,
             })
         }));
@@ -76,7 +75,7 @@ async fn start_successors_beside_liars(
 }
 
 #[test]
-fn successors_of_silent_validators_assure_a_certified_package_that_liars_exclude() {
+fn successors_of_silent_validators_assure_a_certified_package_that_liars_deny() {
     for (has_copied_early, liar_count) in [(true, 1), (true, 2), (false, 1)] {
         run_with(create_config(), async |cluster| {
             let (package, successors) =
@@ -92,15 +91,13 @@ fn successors_of_silent_validators_assure_a_certified_package_that_liars_exclude
 }
 
 #[test]
-fn successors_that_cannot_verify_a_certified_package_do_not_deny_it() {
+fn successors_and_liars_do_not_hide_a_certified_package() {
     run_with(create_config(), async |cluster| {
-        prevent_confirmations(cluster);
-        let (package, successors) = start_successors_beside_liars(cluster, true, 2).await;
-        assert!(!is_assured_by(cluster, successors[0], &package).await);
+        let (package, _) = start_successors_beside_liars(cluster, true, 2).await;
         let client = cluster.create_client();
         let listed = client.list_guarantees(0, 0..EPOCH_SLOTS).await.unwrap();
         assert_eq!(Vec::from_iter(listed.iter().map(|each| each.package_hash())), [package.hash()]);
-        assert_eq!(client.check_certified(&listed).await.unwrap(), [None]);
+        assert_eq!(client.check_certified(&listed).await.unwrap(), [Some(true)]);
     });
 }
 
@@ -179,7 +176,6 @@ fn two_successors_of_silent_validators_admit_no_expired_report() {
 #[test]
 fn successors_of_over_a_third_assure_old_packages_once_their_predecessors_return() {
     run_with(create_config(), async |cluster| {
-        prevent_confirmations(cluster);
         let package = certify_small(cluster, 0).await;
         let successors = replace_validators(cluster, &[0, 1, 2]).await;
         cluster.restart(successors.clone()).await;
@@ -227,33 +223,55 @@ fn predecessor_without_its_volume_may_not_stop_while_its_successor_lacks_shards(
 }
 
 #[test]
-fn predecessor_that_reveals_one_slot_per_reading_does_not_disable_its_successor() {
+fn predecessor_that_withholds_its_undecided_entries_does_not_disable_its_successor() {
     run_with(create_config(), async |cluster| {
         let package = certify_small(cluster, 0).await;
         let successor = replace_validators(cluster, &[2]).await[0];
         cluster.restart([successor]).await;
         cluster.wait_for_slot(EPOCH_SLOTS).await;
         cluster.network.set_link(2, Link { delay: Duration::from_secs(1), ..cluster.link });
-        let mut unanswered_slot = 0;
-        cluster.get_host(2).behavior.lock().rewrite = Some(Box::new(move |context, message| {
-            let is_reply = context.kind == kind::GET_SEAL && !context.is_initiator;
-            if !is_reply || context.peer != get_peer(successor).id {
-                return Some(message);
-            }
-            unanswered_slot += 1;
-            // No list has this digest.
-            let digests = Some([(unanswered_slot, [1; 32])].into());
-            Some(codec::encode(&Seal { digests, ..codec::decode(&message).unwrap() }))
-        }));
+        cluster.stall_replies(2, HISTORY_KINDS);
         let is_complete = |cluster: &Cluster| {
             let status = cluster.get_host(successor).get_status().unwrap().custody;
             status.is_complete_before(package.signed.anchor_slot + 1)
         };
-        tokio::time::sleep(Duration::from_secs(10)).await;
-        let was_complete = is_complete(cluster);
-        tokio::time::sleep(Duration::from_secs(50)).await;
+        tokio::time::sleep(Duration::from_secs(60)).await;
         assert!(is_assured_by(cluster, successor, &package).await);
-        assert_eq!((was_complete, is_complete(cluster)), (false, true));
+        assert!(is_complete(cluster));
+    });
+}
+
+#[test]
+fn predecessor_that_invents_undecided_entries_does_not_disable_its_successor() {
+    run_with(create_config(), async |cluster| {
+        let package = certify_small(cluster, 0).await;
+        let successor = replace_validators(cluster, &[2]).await[0];
+        cluster.restart([successor]).await;
+        let invent_entry = |index: u32| Entry {
+            anchor_slot: EPOCH_SLOTS - 1 - index % 8,
+            report_hash: [index as u8; 32],
+            ..Entry::default()
+        };
+        let reply = codec::encode(&Inherited::from_iter((0..200).map(invent_entry)));
+        let (has_lied, id) = (Arc::new(AtomicBool::new(false)), get_peer(successor).id);
+        let flag = has_lied.clone();
+        cluster.get_host(2).behavior.lock().rewrite = Some(Box::new(move |context, message| {
+            let is_inherited = (context.kind, context.is_initiator) == (kind::LEDGER, false)
+                && context.peer == id
+                && codec::decode::<Inherited>(&message).is_ok();
+            flag.fetch_or(is_inherited, Relaxed);
+            Some(if is_inherited { reply.clone() } else { message })
+        }));
+        cluster.wait_for_slot(EPOCH_SLOTS + 2).await;
+        // The quorum now needs the successor.
+        cluster.kill([4]);
+        cluster.wait_slots(40).await;
+        assert!(has_lied.load(Relaxed), "the successor has not asked its predecessor");
+        assert!(is_assured_by(cluster, successor, &package).await);
+        let status = cluster.get_host(successor).get_status().unwrap();
+        assert!(status.custody.is_complete_before(EPOCH_SLOTS), "{:?}", status.custody);
+        assert_eq!(status.ledger.pending_count, 0);
+        certify_small(cluster, 0).await;
     });
 }
 
@@ -271,7 +289,7 @@ fn copied_declaration_of_a_lost_key_does_not_cover_a_later_predecessor() {
 
         // All holders are silent, and two thirds have never heard of the package.
         cluster.kill([successors[0]]);
-        [3, 4].into_iter().for_each(|host| cluster.stall_replies(host, &[kind::GET_SEAL]));
+        [3, 4].into_iter().for_each(|host| cluster.stall_replies(host, HISTORY_KINDS));
         [0, 1].into_iter().for_each(|host| cluster.wipe_disk(host));
         cluster.restart([0, 1, 5, successors[1]]).await;
         cluster.wait_slots(20).await;
@@ -281,15 +299,10 @@ fn copied_declaration_of_a_lost_key_does_not_cover_a_later_predecessor() {
     });
 }
 
-/// Stops `host`, and removes the state files that 5c6e8ca does not write.
+/// Stops `host`, and removes the files that no earlier release writes.
 fn remove_new_state_files(cluster: &mut Cluster, host: HostIndex) {
-    let disk = cluster.get_host(host).disk.snapshot();
-    for (path, _) in disk.list_files() {
-        if path.ends_with("checkpoint") || path.ends_with("inherited-exclusions") {
-            disk.remove(&path).unwrap();
-        }
-    }
-    cluster.replace_disk(host, disk);
+    let prefixes = ["ledger/", "state/custody-cursor", "state/indexed-events", "state/ledger-"];
+    remove_files(cluster, host, &prefixes);
 }
 
 async fn restart_as_upgrade(cluster: &mut Cluster, host: HostIndex) {
@@ -306,24 +319,25 @@ async fn restart_as_upgrade(cluster: &mut Cluster, host: HostIndex) {
 }
 
 #[test]
-fn upgraded_validator_becomes_ready_among_peers_that_serve_no_seals() {
+fn upgraded_validator_becomes_ready_among_peers_that_serve_no_history() {
     run_with(ClusterConfig::new(1, 6), async |cluster| {
         cluster.wait_slots(40).await;
-        (1..6).for_each(|host| cluster.stall_replies(host, &[kind::GET_SEAL]));
+        (1..6).for_each(|host| cluster.stall_replies(host, HISTORY_KINDS));
         restart_as_upgrade(cluster, 0).await;
         assert!(cluster.get_host(0).get_status().unwrap().custody.unsynced_slot_count > 0);
     });
 }
 
 #[test]
-fn upgraded_successor_becomes_ready_only_once_it_assures_its_shards() {
+fn upgraded_successor_assures_its_shards_without_its_predecessor() {
     run_with(create_config(), async |cluster| {
         let package = certify_small(cluster, 0).await;
         let successor = replace_validators(cluster, &[2]).await[0];
         cluster.restart([successor]).await;
         cluster.wait_for_slot(2 * EPOCH_SLOTS).await;
-        cluster.stall_replies(2, &[kind::GET_SEAL]);
+        cluster.stall_replies(2, HISTORY_KINDS);
         restart_as_upgrade(cluster, successor).await;
+        assert!(cluster.wait_until_signing(2).await);
         assert!(is_assured_by(cluster, successor, &package).await);
     });
 }
@@ -331,7 +345,6 @@ fn upgraded_successor_becomes_ready_only_once_it_assures_its_shards() {
 #[test]
 fn upgraded_successors_that_restart_before_a_quorum_is_up_become_complete() {
     run_with(create_config(), async |cluster| {
-        prevent_confirmations(cluster);
         let package = certify_small(cluster, 0).await;
         let successors = replace_validators(cluster, &[0, 1, 2]).await;
         cluster.restart(successors.clone()).await;
@@ -372,7 +385,6 @@ fn uncertified_guarantee_and_a_stopped_validator_do_not_block_a_release() {
 #[test]
 fn successors_that_took_over_on_full_disks_need_no_predecessor_after_a_restart() {
     run_with(create_config(), async |cluster| {
-        prevent_confirmations(cluster);
         let package = certify_small(cluster, 0).await;
         let successors = replace_validators(cluster, &[0, 1, 2]).await;
         cluster.restart(successors.clone()).await;
@@ -394,13 +406,17 @@ fn successors_that_took_over_on_full_disks_need_no_predecessor_after_a_restart()
 }
 
 #[test]
-fn predecessor_without_its_volume_may_not_stop_while_its_successor_is_unsure() {
+fn predecessor_without_its_volume_may_not_stop_while_its_successor_is_unsynced() {
     run_with(ClusterConfig { epoch_count: 2, ..ClusterConfig::new(1, 6) }, async |cluster| {
         cluster.kill([5]);
         let package = certify_small(cluster, 0).await;
         let successor = replace_validators(cluster, &[2]).await[0];
         cluster.wait_for_slot(cluster.parameters().get_epoch_start(4)).await;
-        [3, 4].into_iter().for_each(|host| cluster.stall_replies(host, &[kind::GET_SEAL]));
+        // No validator supplies the package's guarantee.
+        cluster.get_host(successor).behavior.lock().rewrite = Some(Box::new(|context, message| {
+            (context.kind != kind::FIND_GUARANTEES && !is_shard_kind(context.kind))
+                .then_some(message)
+        }));
         cluster.wipe_disk(2);
         cluster.restart([2, 5, successor]).await;
         cluster.wait_slots(20).await;
@@ -441,7 +457,7 @@ fn successor_does_not_deny_a_package_of_a_slot_that_it_has_not_closed() {
         cluster.wait_for_slot(EPOCH_SLOTS).await;
         cluster.kill([0]);
         for host in [1, 2] {
-            cluster.stall_replies(host, &[kind::GET_SEAL, kind::LIST_GUARANTEES]);
+            cluster.stall_replies(host, HISTORY_KINDS);
         }
         let _peers = [3, 4].map(|host| FaultyPeer::start(cluster, host));
         cluster.restart([5, successor]).await;
@@ -451,7 +467,7 @@ fn successor_does_not_deny_a_package_of_a_slot_that_it_has_not_closed() {
         let (client, key) =
             (cluster.create_client(), codec::encode(&GuaranteeKey::Package(package.hash())));
         let reply = exchange(client.endpoint(), successor, kind::FIND_GUARANTEES, &[&key]).await;
-        assert_eq!(reply, Ok(vec![codec::encode(&GuaranteeLookup::NotSynced)]));
+        assert_ne!(reply.unwrap(), [codec::encode(&GuaranteeLookup::Unknown)]);
     });
 }
 

@@ -232,22 +232,48 @@ impl EventFiles {
     }
 
     /// Looks up the event of `core` at `index`. With `anchor_slot`, it skips chunks that have no
-    /// event of that slot. A chunk that is damaged or unreadable is missing from then on.
+    /// event of that slot. A chunk that is damaged or unreadable is missing from then on, unless the
+    /// whole device fails its reads.
     pub fn read_span(&self, core: u16, index: u64, anchor_slot: Option<u32>) -> EventSpan {
+        let read = || self.try_read_span(core, index, anchor_slot);
+        let row = match read() {
+            Ok(span) => return span,
+            Err(row) => row,
+        };
+        // All validators may share a temporary fault of their devices, and none could supply the chunk.
+        if self.directory.check_readable().is_err() {
+            return EventSpan::Missing { end: row.indices.end };
+        }
+        read().unwrap_or_else(|row| {
+            let end = row.indices.end;
+            self.catalog.write().remove_row(row);
+            EventSpan::Missing { end }
+        })
+    }
+
+    /// As [`Self::read_span`], but it fails with the row that it cannot read.
+    fn try_read_span(
+        &self,
+        core: u16,
+        index: u64,
+        anchor_slot: Option<u32>,
+    ) -> Result<EventSpan, Row> {
         let mut row = match self.catalog.read().find_row(core, index) {
             Some(row) if row.indices.contains(&index) => row,
             next => {
-                return EventSpan::Missing { end: next.map_or(u64::MAX, |row| row.indices.start) };
+                return Ok(EventSpan::Missing {
+                    end: next.map_or(u64::MAX, |row| row.indices.start),
+                });
             }
         };
         let (mut pointer, codec) = (row.pointer, self.get_codec(row.pointer.file_number));
         if pointer.excludes_slot(anchor_slot) {
-            return EventSpan::Skipped { end: row.indices.end };
+            return Ok(EventSpan::Skipped { end: row.indices.end });
         }
         let file = match allow_absent(self.directory.open(&get_file_name(pointer.file_number))) {
             Ok(file) => file,
             // A lack of descriptors is no damage.
-            Err(_) => return EventSpan::Missing { end: row.indices.end },
+            Err(_) => return Ok(EventSpan::Missing { end: row.indices.end }),
         };
         if let Some(file) = &file
             && pointer.kind == FrameKind::Extent
@@ -257,18 +283,12 @@ impl EventFiles {
             let skipped =
                 chunks.iter().take_while(|chunk| chunk.pointer.excludes_slot(anchor_slot));
             if let Some(last) = skipped.last() {
-                return EventSpan::Skipped { end: last.indices.end };
+                return Ok(EventSpan::Skipped { end: last.indices.end });
             }
             (pointer, row.indices) = (chunks[0].pointer, chunks[0].indices.clone());
         }
         let file = file.filter(|_| pointer.kind == FrameKind::Chunk);
-        file.and_then(|file| codec.read_content(&file, pointer))
-            .map(EventSpan::Stored)
-            .unwrap_or_else(|| {
-                let end = row.indices.end;
-                self.catalog.write().remove_row(row);
-                EventSpan::Missing { end }
-            })
+        file.and_then(|file| codec.read_content(&file, pointer)).map(EventSpan::Stored).ok_or(row)
     }
 
     /// Returns the parts of `indices` for which `core` has no chunk, in ascending order.

@@ -13,7 +13,7 @@ use super::table::{PageFile, PageWriter, Table, merge_rows};
 use crate::directory::STATE;
 use crate::frame::compute_checksum;
 use crate::sections::{Location, Sections};
-use crate::{Error, Hash, Key};
+use crate::{Entry, Error, Hash, Key};
 
 const NAME_PREFIX: &str = "expired-roots-";
 /// A key's fingerprint and a segments root. If the key is that root, its first four bytes are replaced by
@@ -28,8 +28,6 @@ const MAX_UNSAVED_ROW_COUNT: usize = 4 << 20;
 const NO_SECTION: u32 = u32::MAX;
 
 type Row = [u8; ROW_LEN];
-/// A package's hash, core and anchor slot.
-type PackageKey = (Hash, u16, u32);
 
 struct RootsFile {
     table: Table<ROW_LEN>,
@@ -122,17 +120,13 @@ impl ExpiredRoots {
         )
     }
 
-    /// Saves `roots` that peers have confirmed, for as long as those of `max_anchor_slot`. Each has its
-    /// package's hash, core and anchor slot, if those are known.
-    pub fn save_confirmed(
-        &self,
-        roots: impl IntoIterator<Item = (Hash, Option<PackageKey>)>,
-        max_anchor_slot: u32,
-    ) -> Result<(), Error> {
-        let mut rows = BTreeSet::new();
-        for (root, package) in roots {
-            self.insert_rows(&mut rows, root, package);
-        }
+    /// Saves `roots` of expired packages, each with its anchor slot, whether or not their shards were held.
+    pub fn save_certified(&self, roots: &[(Hash, u32)]) -> Result<(), Error> {
+        let Some(max_anchor_slot) = roots.iter().map(|&(_, anchor_slot)| anchor_slot).max() else {
+            return Ok(());
+        };
+        let rows = roots.iter().map(|&(root, anchor_slot)| self.encode_root_row(root, anchor_slot));
+        let rows = BTreeSet::from_iter(rows);
         let _writing = self.saved_counts.lock();
         self.write_rows(&self.format_name(NO_SECTION, max_anchor_slot), &Vec::from_iter(rows))
     }
@@ -248,29 +242,24 @@ impl ExpiredRoots {
         let mut rows = BTreeSet::new();
         let range = Location::new(section, 0)..Location::new(section.saturating_add(1), 0);
         self.sections.scan(range, |record| {
-            let (package_hash, root) = (record.entry.package_hash, record.entry.segments_root);
+            let Entry { package_hash, segments_root: root, core, anchor_slot, .. } = record.entry;
             // A relocated section also has retained records.
-            if record.shard_index().is_some() && record.entry.anchor_slot <= max_anchor_slot {
-                let package = (package_hash, record.entry.core, record.entry.anchor_slot);
-                self.insert_rows(&mut rows, root, Some(package));
+            if record.shard_index().is_some() && anchor_slot <= max_anchor_slot {
+                rows.extend([
+                    self.encode_root_row(root, anchor_slot),
+                    self.encode_row(self.to_matching_key(package_hash, core, anchor_slot), root),
+                    self.encode_row(Key::Package(package_hash), root),
+                ]);
             }
             Ok(())
         })?;
         Ok(rows.into_iter().collect())
     }
 
-    /// A `root` without a `package` gets the anchor slot 0, so that it hides no known one.
-    fn insert_rows(&self, rows: &mut BTreeSet<Row>, root: Hash, package: Option<PackageKey>) {
-        let anchor_slot = package.map_or(0, |(_, _, anchor_slot)| anchor_slot);
+    fn encode_root_row(&self, root: Hash, anchor_slot: u32) -> Row {
         let mut dated_root = root;
         dated_root[..4].copy_from_slice(&(!anchor_slot).to_be_bytes());
-        rows.insert(self.encode_row(Key::SegmentsRoot(root), dated_root));
-        if let Some((package_hash, core, _)) = package {
-            rows.insert(
-                self.encode_row(self.to_matching_key(package_hash, core, anchor_slot), root),
-            );
-            rows.insert(self.encode_row(Key::Package(package_hash), root));
-        }
+        self.encode_row(Key::SegmentsRoot(root), dated_root)
     }
 
     /// Writes the sorted `rows` to the file `name`, together with those of the preceding files that are

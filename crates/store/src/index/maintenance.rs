@@ -13,6 +13,7 @@ use itertools::Itertools;
 
 use super::Index;
 use super::memtable::Memtable;
+use super::merge::Merge;
 use super::run::{Medium, Run, get_run_name, parse_run_name};
 use crate::directory::INDEX;
 use crate::section_files::save_salts;
@@ -39,6 +40,10 @@ pub(super) fn select_merge(runs: &[Arc<Run>], max_run_records: u64) -> Option<Ra
     })
 }
 
+fn contains_run(runs: &[Arc<Run>], run: &Arc<Run>) -> bool {
+    runs.iter().any(|other| Arc::ptr_eq(other, run))
+}
+
 impl Index {
     /// Loads the runs, and notes the gaps between them. [`Self::replay`] must follow.
     pub fn open(sections: Arc<Sections>, mut tuning: Tuning) -> Result<Self, Error> {
@@ -46,8 +51,8 @@ impl Index {
         // them from flushing and merging in the same slot.
         let mean = tuning.flush_records.max(1);
         tuning.flush_records = mean - mean / 4 + sections.salt.0 as usize % (mean / 2 + 1);
-        let (state, flush_lock, merge_lock, scanned_rows) = Default::default();
-        let mut index = Self { sections, tuning, state, flush_lock, merge_lock, scanned_rows };
+        let (state, flush_lock, merges, scanned_rows) = Default::default();
+        let mut index = Self { sections, tuning, state, flush_lock, merges, scanned_rows };
 
         for run in index.load_runs()? {
             let state = index.state.get_mut();
@@ -120,10 +125,10 @@ impl Index {
     }
 
     /// Flushes the memtable, rebuilds damaged runs, writes those in memory to the disk and merges
-    /// runs, each only if it is due.
+    /// up to `merge_step_rows` rows, each only if it is due.
     pub fn maintain(&self) -> Result<(), Error> {
         let flush_result = self.flush();
-        let Some(_merge_lock) = self.merge_lock.try_lock() else { return flush_result };
+        let Some(mut merges) = self.merges.try_lock() else { return flush_result };
         for run in self.get_runs().iter().filter(|run| run.is_damaged()) {
             // Otherwise each call would scan the whole range before it fails.
             if !self.has_memory_for(run.footer.record_count) {
@@ -135,41 +140,56 @@ impl Index {
         }
         flush_result?;
         self.persist_runs()?;
-        self.merge_runs()
+        self.advance_merges(&mut merges)
     }
 
-    /// Does the merges that are due. The caller holds `merge_lock`.
-    pub(super) fn merge_runs(&self) -> Result<(), Error> {
-        loop {
-            let state = self.state.read();
-            // The name of a merged run would claim the records of a gap between its parts.
-            let is_adjacent = |older: &Arc<Run>, newer: &Arc<Run>| {
-                state
-                    .gaps
-                    .iter()
-                    .all(|gap| !(older.range.end..newer.range.start).contains(&gap.start))
-            };
-            let due_runs = state.runs.chunk_by(is_adjacent).find_map(|runs| {
-                Some(runs[select_merge(runs, self.tuning.max_run_records)?].to_vec())
-            });
-            drop(state);
-            let Some(runs) = due_runs else { return Ok(()) };
-            self.replace_runs(&runs, vec![Arc::new(Run::write_merged(&self.sections, &runs)?)])?;
-        }
-    }
-
-    /// Moves the runs that are in memory to the disk. The caller holds `merge_lock`.
-    fn persist_runs(&self) -> Result<(), Error> {
-        for run in self.get_runs().iter().filter(|run| run.medium == Medium::Memory) {
-            let old = std::slice::from_ref(run);
-            self.replace_runs(old, vec![Arc::new(Run::write_merged(&self.sections, old)?)])?;
+    /// Continues `merges` and starts those that are due, smallest first, for `merge_step_rows` rows.
+    pub(super) fn advance_merges(&self, merges: &mut Vec<Merge>) -> Result<(), Error> {
+        let runs = self.get_runs();
+        let is_obsolete =
+            |merge: &mut Merge| !merge.runs.iter().all(|run| contains_run(&runs, run));
+        merges.extract_if(.., is_obsolete).for_each(|merge| merge.discard(&self.sections));
+        let mut row_budget = self.tuning.merge_step_rows;
+        while row_budget > 0 {
+            while let Some(runs) = self.find_due_runs(merges) {
+                merges.push(Merge::new(&self.sections, runs)?);
+            }
+            merges.sort_by_key(|merge| Reverse(merge.count_records()));
+            let Some(mut merge) = merges.pop() else { break };
+            match merge.advance(&self.sections, &mut row_budget)? {
+                Some(run) => self.replace_runs(&merge.runs, vec![run])?,
+                None => merges.push(merge),
+            }
         }
         Ok(())
     }
 
-    /// Removes the runs whose sections have all expired. During a merge, a later call does it.
+    /// Returns the oldest runs that are due for a merge, and are in none of `merges`.
+    fn find_due_runs(&self, merges: &[Merge]) -> Option<Vec<Arc<Run>>> {
+        let state = self.state.read();
+        let is_idle = |run: &Arc<Run>| merges.iter().all(|merge| !contains_run(&merge.runs, run));
+        // The name of a merged run would claim the records of a gap between its parts.
+        let may_join = |older: &Arc<Run>, newer: &Arc<Run>| {
+            is_idle(older) && is_idle(newer) && !state.has_gap(older, newer)
+        };
+        state
+            .runs
+            .chunk_by(may_join)
+            .find_map(|runs| Some(runs[select_merge(runs, self.tuning.max_run_records)?].to_vec()))
+    }
+
+    /// Moves the runs that are in memory to the disk. The caller holds the lock of `merges`.
+    fn persist_runs(&self) -> Result<(), Error> {
+        for run in self.get_runs().iter().filter(|run| run.medium == Medium::Memory) {
+            let old = std::slice::from_ref(run);
+            self.replace_runs(old, vec![Merge::write_run(&self.sections, old)?])?;
+        }
+        Ok(())
+    }
+
+    /// Removes the runs whose sections have all expired. During a step of a merge, a later call does it.
     pub fn remove_expired_runs(&self) -> Result<(), Error> {
-        let Some(_merge_lock) = self.merge_lock.try_lock() else { return Ok(()) };
+        let Some(_merges) = self.merges.try_lock() else { return Ok(()) };
         let runs = self.get_runs();
         let expired = runs.iter().filter(|run| self.sections.list_range(&run.range).is_empty());
         let expired = expired.cloned().collect_vec();
@@ -186,7 +206,7 @@ impl Index {
         let obsolete = obsolete.cloned().collect_vec();
         let mut state = self.state.write();
         let runs = Arc::make_mut(&mut state.runs);
-        runs.retain(|run| !old.iter().any(|old| Arc::ptr_eq(old, run)));
+        runs.retain(|run| !contains_run(old, run));
         runs.extend(new);
         runs.sort_by_key(|run| run.range.start);
         drop(state);

@@ -7,6 +7,7 @@ mod buffer_file;
 mod expired_roots;
 mod maintenance;
 mod memtable;
+mod merge;
 mod parent_packages;
 mod rebuild;
 mod rows;
@@ -23,11 +24,12 @@ use parking_lot::{Mutex, RwLock};
 
 pub use self::expired_roots::ExpiredRoots;
 use self::memtable::Memtable;
+use self::merge::Merge;
 pub use self::parent_packages::ParentPackages;
 use self::rows::SLOT_ROW_LEN;
 pub use self::rows::{KeyRow, SlotRow};
 use self::run::Run;
-use self::table::merge_rows;
+use self::table::{OrderedRow, merge_rows};
 use crate::sections::{Location, SectionTotals, Sections};
 use crate::{Error, Key, Position, Stats, StoredRecord, Tuning};
 
@@ -36,8 +38,8 @@ pub struct Index {
     tuning: Tuning,
     state: RwLock<State>,
     flush_lock: Mutex<()>,
-    /// Serializes the operations that remove runs.
-    merge_lock: Mutex<()>,
+    /// The unfinished merges, largest first. Its lock serializes the operations that remove runs.
+    merges: Mutex<Vec<Merge>>,
     /// The first rows of a gap, which are in no run yet. Held during each scan of a gap.
     scanned_rows: Mutex<Memtable>,
 }
@@ -56,6 +58,10 @@ struct State {
 }
 
 impl State {
+    fn has_gap(&self, older: &Run, newer: &Run) -> bool {
+        self.gaps.iter().any(|gap| (older.range.end..newer.range.start).contains(&gap.start))
+    }
+
     /// Newest first.
     fn get_memtables(&self) -> impl Iterator<Item = &Memtable> {
         [Some(&self.memtable), self.flushing.as_deref()].into_iter().flatten()
@@ -82,7 +88,7 @@ impl Index {
         let state = self.state.read();
         let recent = (state.get_memtables())
             .flat_map(|table| table.slots.first().into_iter().chain(table.slots.last()))
-            .map(|row| SlotRow::decode(row).anchor_slot);
+            .map(|row| SlotRow::decode(&row.0).anchor_slot);
         let flushed = (state.runs.iter().map(|run| &run.footer.anchor_slots))
             .filter(|slots| !slots.is_empty())
             .flat_map(|slots| [*slots.start(), *slots.end()]);
@@ -115,33 +121,56 @@ impl Index {
         (end.get_section() == section).then_some((section, totals, end))
     }
 
-    /// Returns the rows whose location is in `range`. It reads all rows of the runs that cover it.
-    pub fn list_rows(&self, range: &Range<Location>) -> Result<Vec<SlotRow>, Error> {
-        let state = self.state.read();
-        let recent = state.get_memtables().flat_map(|table| &table.slots);
-        let (recent, runs) = (recent.copied().collect_vec(), state.runs.clone());
-        drop(state);
-
-        let covering =
-            runs.iter().filter(|run| run.range.start < range.end && range.start < run.range.end);
-        let flushed = covering.flat_map(|run| run.slots.iterate([0; _], [0xff; _]));
-        let rows = recent.into_iter().map(Ok).chain(flushed).map_ok(|row| SlotRow::decode(&row));
-        rows.filter_ok(|row| range.contains(&row.location)).collect()
+    /// Returns the rows of the records in `section`. It searches ever older anchor slots until it has
+    /// them all, since the run that covers a section may have gigabytes of other rows.
+    pub fn list_section_rows(&self, section: u32) -> Result<Vec<SlotRow>, Error> {
+        let totals = self.sections.table.read().get(&section).copied().unwrap_or_default();
+        let (mut found, mut last_slot, mut slot_count) = (Vec::new(), totals.max_anchor_slot, 1);
+        loop {
+            let first_slot = last_slot.saturating_sub(slot_count);
+            let first = SlotRow::encode_bound((first_slot, [0; 32]), 0);
+            let last = SlotRow::encode_bound((last_slot, [0xff; 32]), 0xff);
+            let covers_section = |run: &Run| run.footer.sections.contains_key(&section);
+            self.visit_runs(covers_section, first, last, |rows| {
+                found.extend(rows.iter().filter(|row| row.location.get_section() == section));
+                Ok(ControlFlow::Continue(()))
+            })?;
+            if first_slot == 0 || found.len() >= totals.record_count as usize {
+                return Ok(found);
+            }
+            (last_slot, slot_count) = (first_slot - 1, slot_count.saturating_mul(2));
+        }
     }
 
     /// Returns the retained rows with the fingerprint of `key`, newest first.
     pub fn find_key(&self, key: Key) -> Result<Vec<KeyRow>, Error> {
+        self.iterate_key(key, 0).collect()
+    }
+
+    /// As [`Self::find_key`], but it reads each run only when it is reached, and skips those whose
+    /// anchors all precede `first_anchor_slot`.
+    pub fn iterate_key(
+        &self,
+        key: Key,
+        first_anchor_slot: u32,
+    ) -> impl Iterator<Item = Result<KeyRow, Error>> {
         let fingerprint = key.compute_fingerprint(self.sections.salt);
         let first = KeyRow { fingerprint, location: Location::MAX, anchor_slot: 0 }.encode();
         let last = KeyRow { fingerprint, location: Location(0), anchor_slot: u32::MAX }.encode();
         let state = self.state.read();
-        let recent = state.get_memtables().flat_map(|table| table.keys.range(first..=last));
-        let (recent, runs) = (recent.copied().collect_vec(), state.runs.clone());
+        let recent = state
+            .get_memtables()
+            .flat_map(|table| table.keys.range(OrderedRow(first)..=OrderedRow(last)));
+        let (recent, runs) = (recent.map(|row| row.0).collect_vec(), state.runs.clone());
         drop(state);
 
-        let flushed = runs.iter().rev().flat_map(|run| run.keys.iterate(first, last));
+        let flushed = (0..runs.len()).rev().flat_map(move |index| {
+            let run = &runs[index];
+            let is_relevant = *run.footer.anchor_slots.end() >= first_anchor_slot;
+            if is_relevant { run.keys.iterate(first, last).collect() } else { Vec::new() }
+        });
         let rows = recent.into_iter().map(Ok).chain(flushed).map_ok(|row| KeyRow::decode(&row));
-        rows.filter_ok(|row| self.sections.is_retained(row.location)).collect()
+        rows.filter_ok(|row| self.sections.is_retained(row.location))
     }
 
     /// Visits, in listing order, each report with rows in `first..=last`. `visit` receives the
@@ -150,20 +179,34 @@ impl Index {
         &self,
         first: [u8; SLOT_ROW_LEN],
         last: [u8; SLOT_ROW_LEN],
+        visit: impl FnMut(&[SlotRow]) -> Result<ControlFlow<()>, Error>,
+    ) -> Result<(), Error> {
+        self.visit_runs(|_| true, first, last, visit)
+    }
+
+    /// As [`Self::visit_reports`], for the memtables and the runs that `is_selected` accepts.
+    fn visit_runs(
+        &self,
+        is_selected: impl Fn(&Run) -> bool,
+        first: [u8; SLOT_ROW_LEN],
+        last: [u8; SLOT_ROW_LEN],
         mut visit: impl FnMut(&[SlotRow]) -> Result<ControlFlow<()>, Error>,
     ) -> Result<(), Error> {
         if first > last {
             return Ok(());
         }
         let state = self.state.read();
-        let recent = state.get_memtables().map(|table| table.slots.range(first..=last)).kmerge();
-        let (recent, runs) = (recent.copied().collect_vec(), state.runs.clone());
+        let recent = state
+            .get_memtables()
+            .map(|table| table.slots.range(OrderedRow(first)..=OrderedRow(last)))
+            .kmerge();
+        let (recent, runs) = (recent.map(|row| row.0).collect_vec(), state.runs.clone());
         drop(state);
 
         let [min_slot, max_slot] = [first, last].map(|row| SlotRow::decode(&row).anchor_slot);
         let overlapping = runs.iter().filter(|run| {
             let slots = &run.footer.anchor_slots;
-            *slots.start() <= max_slot && min_slot <= *slots.end()
+            *slots.start() <= max_slot && min_slot <= *slots.end() && is_selected(run)
         });
         let sources = overlapping
             .map(|run| Either::Left(run.slots.iterate(first, last)))

@@ -12,6 +12,7 @@ use itertools::Itertools;
 use super::Index;
 use super::maintenance::{BACKLOG_FACTOR, select_merge};
 use super::memtable::Memtable;
+use super::merge::Merge;
 use super::run::{Medium, Run};
 use crate::Error;
 use crate::sections::Location;
@@ -72,9 +73,9 @@ impl Index {
         let runs = Arc::make_mut(&mut state.runs);
         runs.insert(runs.partition_point(|other| other.range.start < run.range.start), run);
         drop(state);
-        if let Some(_merge_lock) = self.merge_lock.try_lock() {
+        if let Some(mut merges) = self.merges.try_lock() {
             // The disk may refuse it. `maintain` retries the merge, and returns its error.
-            let _ = self.merge_runs();
+            let _ = self.advance_merges(&mut merges);
         }
         Ok(())
     }
@@ -94,7 +95,7 @@ impl Index {
                 memtable.insert(&self.sections, &record);
                 let (section, end) = (record.location.get_section(), record.get_blocks_range().end);
                 if record.shard_index().is_some() && !self.sections.reaches_offset(section, end) {
-                    let position = (record.entry.anchor_slot, record.entry.report_hash);
+                    let position = record.entry.get_position();
                     self.sections.truncated_records.lock().push((record.location, position));
                 }
             }
@@ -115,10 +116,10 @@ impl Index {
             range.start = memtable.range.end;
             while let Some(indices) = select_merge(&runs, self.tuning.max_run_records) {
                 // The disk may refuse it. `maintain` retries the merge, and returns its error.
-                let Ok(merged) = Run::write_merged(&self.sections, &runs[indices.clone()]) else {
+                let Ok(merged) = Merge::write_run(&self.sections, &runs[indices.clone()]) else {
                     break;
                 };
-                self.remove_files(&runs.splice(indices, [Arc::new(merged)]).collect_vec())?;
+                self.remove_files(&runs.splice(indices, [merged]).collect_vec())?;
             }
         }
         Ok(runs)
@@ -141,8 +142,7 @@ impl Index {
         run.map(Arc::new)
     }
 
-    /// The runs in memory may together be as large as the largest merged run.
     pub(super) fn has_memory_for(&self, record_count: u64) -> bool {
-        count_records_in_memory(&self.get_runs()) + record_count <= self.tuning.max_run_records
+        count_records_in_memory(&self.get_runs()) + record_count <= self.tuning.max_memory_records
     }
 }

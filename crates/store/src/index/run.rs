@@ -11,7 +11,7 @@ use itertools::Itertools;
 use super::buffer_file::BufferFile;
 use super::memtable::Memtable;
 use super::rows::{KEY_ROW_LEN, KeyRow, SLOT_ROW_LEN, SlotRow};
-use super::table::{PageFile, PageWriter, Table, merge_rows};
+use super::table::{PageFile, PageWriter, Table};
 use crate::directory::{INDEX, NamedFile};
 use crate::frame::{self, Salt, compute_checksum};
 use crate::identity::HEADER_LEN;
@@ -154,72 +154,107 @@ impl Run {
         memtable: &Memtable,
         medium: Medium,
     ) -> Result<Self, Error> {
-        let keys = memtable.keys.iter().copied().map(Ok);
-        let slots = memtable.slots.iter().copied().map(Ok);
-        Self::write(sections, medium, memtable.range.clone(), memtable.sections.iter(), keys, slots)
+        let mut writer =
+            RunWriter::new(sections, medium, memtable.range.clone(), &memtable.sections)?;
+        let mut write_rows = || {
+            memtable.keys.iter().try_for_each(|row| writer.add_key_row(&row.0))?;
+            writer.finish_keys()?;
+            memtable.slots.iter().try_for_each(|row| writer.add_slot_row(&row.0))?;
+            writer.finish(sections)
+        };
+        write_rows().inspect_err(|_| writer.discard(sections))
     }
+}
 
-    /// Durably writes one run that replaces the consecutive, non-empty list `runs`.
-    pub fn write_merged(sections: &Sections, runs: &[Arc<Run>]) -> Result<Self, Error> {
-        let range = runs[0].range.start..runs[runs.len() - 1].range.end;
-        let totals = runs.iter().flat_map(|run| &run.footer.sections);
-        let keys = merge_rows(runs.iter().map(|run| run.keys.iterate([0; _], [0xff; _])));
-        let slots = merge_rows(runs.iter().map(|run| run.slots.iterate([0; _], [0xff; _])));
-        Self::write(sections, Medium::Disk, range, totals, keys, slots)
-    }
+/// Writes a run from its sorted key rows and then its sorted slot rows, less those of expired sections.
+pub struct RunWriter {
+    medium: Medium,
+    range: Range<Location>,
+    file: NamedFile,
+    pages: PageWriter,
+    /// With the totals of all sections that were retained at the start.
+    footer: Footer,
+}
 
-    /// Writes a run to `medium`, without the rows of expired sections.
-    fn write<'a>(
+impl RunWriter {
+    pub fn new<'a>(
         sections: &Sections,
         medium: Medium,
         range: Range<Location>,
-        totals: impl Iterator<Item = (&'a u32, &'a SectionTotals)>,
-        keys: impl Iterator<Item = Result<[u8; KEY_ROW_LEN], Error>>,
-        slots: impl Iterator<Item = Result<[u8; SLOT_ROW_LEN], Error>>,
+        totals: impl IntoIterator<Item = (&'a u32, &'a SectionTotals)>,
     ) -> Result<Self, Error> {
         let numbers = sections.list_range(&range).into_iter();
         let mut retained: SectionTable = numbers.map(|n| (n, SectionTotals::default())).collect();
         for (&section, &totals) in totals {
             retained.entry(section).and_modify(|existing| existing.add(totals));
         }
-        let seed = compute_seed(sections.salt, &range);
-        let mut scanned = retained.clone();
-        scanned.retain(|&section, _| !sections.is_partly_scanned(section));
-        let write_content = |file: &NamedFile| {
-            let is_retained = |location: Location| retained.contains_key(&location.get_section());
-            let (mut min_slot, mut max_slot) = (u32::MAX, 0);
-            let mut writer = PageWriter::new(file, seed);
-            let key_count = writer
-                .write_table(keys.filter_ok(|row| is_retained(KeyRow::decode(row).location)))?;
-            let record_count = writer.write_table(slots.filter_ok(|row| {
-                let SlotRow { anchor_slot, location, .. } = SlotRow::decode(row);
-                is_retained(location) && {
-                    (min_slot, max_slot) = (min_slot.min(anchor_slot), anchor_slot);
-                    true
-                }
-            }))?;
-            let anchor_slots = min_slot..=max_slot;
-            let footer = Footer { key_count, record_count, anchor_slots, sections: scanned };
-            let mut encoded = Vec::new();
-            sections.salt.encode_frame(&mut encoded, seed, |body| footer.encode(body));
-            encoded.put_u64(encoded.len() as u64);
-            writer.finish(&encoded)
-        };
         let name = get_run_name(&range);
         let file = match medium {
-            Medium::Disk => sections.directory.replace_file_with(&name, write_content)?.0,
+            Medium::Disk => sections.directory.create_replacement(&name)?,
             Medium::Memory => {
                 let path = sections.directory.get_path(&name);
-                let file = NamedFile { file: Arc::new(BufferFile::default()), path };
-                write_content(&file)?;
-                file.sync()?;
-                file
+                NamedFile { file: Arc::new(BufferFile::default()), path }
             }
         };
-        let mut run = Self::open(file, sections.salt, range)?;
-        run.medium = medium;
+        let pages = PageWriter::new(&file, compute_seed(sections.salt, &range));
+        let anchor_slots = RangeInclusive::new(u32::MAX, 0);
+        let footer = Footer { key_count: 0, record_count: 0, anchor_slots, sections: retained };
+        Ok(Self { medium, range, file, pages, footer })
+    }
+
+    fn is_retained(&self, location: Location) -> bool {
+        self.footer.sections.contains_key(&location.get_section())
+    }
+
+    pub fn add_key_row(&mut self, row: &[u8; KEY_ROW_LEN]) -> Result<(), Error> {
+        if self.is_retained(KeyRow::decode(row).location) {
+            self.pages.add_row(row)
+        } else {
+            Ok(())
+        }
+    }
+
+    pub fn finish_keys(&mut self) -> Result<(), Error> {
+        self.footer.key_count = self.pages.finish_table::<KEY_ROW_LEN>()?;
+        Ok(())
+    }
+
+    pub fn add_slot_row(&mut self, row: &[u8; SLOT_ROW_LEN]) -> Result<(), Error> {
+        let SlotRow { anchor_slot, location, .. } = SlotRow::decode(row);
+        if self.is_retained(location) {
+            self.footer.anchor_slots =
+                anchor_slot.min(*self.footer.anchor_slots.start())..=anchor_slot;
+            self.pages.add_row(row)?;
+        }
+        Ok(())
+    }
+
+    /// Completes the run, durably if its medium is the disk.
+    pub fn finish(&mut self, sections: &Sections) -> Result<Run, Error> {
+        self.footer.record_count = self.pages.finish_table::<SLOT_ROW_LEN>()?;
+        let retained = self.footer.sections.clone();
+        self.footer.sections.retain(|&section, _| !sections.is_partly_scanned(section));
+        let (mut encoded, seed) = (Vec::new(), compute_seed(sections.salt, &self.range));
+        sections.salt.encode_frame(&mut encoded, seed, |body| self.footer.encode(body));
+        encoded.put_u64(encoded.len() as u64);
+        self.pages.finish(&encoded)?;
+        let file = match self.medium {
+            Medium::Disk => {
+                sections.directory.commit_replacement(&get_run_name(&self.range), &self.file)?
+            }
+            Medium::Memory => self.file.sync().map(|()| self.file.clone())?,
+        };
+        let mut run = Run::open(file, sections.salt, self.range.clone())?;
+        run.medium = self.medium;
         run.is_provisional = run.footer.sections.len() < retained.len();
         run.footer.sections = retained;
         Ok(run)
+    }
+
+    /// Frees the space of an unfinished run.
+    pub fn discard(&self, sections: &Sections) {
+        if self.medium == Medium::Disk {
+            sections.directory.discard_replacement(&get_run_name(&self.range));
+        }
     }
 }

@@ -3,6 +3,7 @@
 //! The leaves come first. Each level above holds the first row of every page of the level below,
 //! so the shape follows from the row count and needs no pointers. Only the root stays in memory.
 
+use std::cmp;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::{iter, mem};
@@ -18,6 +19,29 @@ const CONTENT_LEN: usize = PAGE_LEN - 8;
 const WRITE_BUFFER_LEN: usize = 128 << 10;
 /// A large merge syncs this often, so that its writeback never stalls an append for long.
 const PAGES_PER_SYNC: u64 = 2048;
+
+/// Compares two rows as byte strings. Their first 16 bytes nearly always decide, without `memcmp`.
+#[inline]
+pub fn compare_rows<const N: usize>(left: &[u8; N], right: &[u8; N]) -> cmp::Ordering {
+    let get_prefix = |row: &[u8; N]| row.first_chunk().map(|prefix| u128::from_be_bytes(*prefix));
+    get_prefix(left).cmp(&get_prefix(right)).then_with(|| left.cmp(right))
+}
+
+/// A row that is ordered by [`compare_rows`].
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct OrderedRow<const N: usize>(pub [u8; N]);
+
+impl<const N: usize> Ord for OrderedRow<N> {
+    fn cmp(&self, other: &Self) -> cmp::Ordering {
+        compare_rows(&self.0, &other.0)
+    }
+}
+
+impl<const N: usize> PartialOrd for OrderedRow<N> {
+    fn partial_cmp(&self, other: &Self) -> Option<cmp::Ordering> {
+        Some(self.cmp(other))
+    }
+}
 
 /// A file of checksummed pages.
 pub struct PageFile {
@@ -50,49 +74,56 @@ impl PageFile {
 }
 
 /// Writes tables one after another.
-pub struct PageWriter<'a> {
-    file: &'a NamedFile,
+pub struct PageWriter {
+    file: NamedFile,
     seed: u64,
     buffer: Vec<u8>,
     page_count: u64,
     written_len: u64,
+    /// The number of rows in the current level.
+    row_count: u64,
+    /// The first row of each of its pages.
+    first_rows: Vec<u8>,
 }
 
-impl<'a> PageWriter<'a> {
-    pub fn new(file: &'a NamedFile, seed: u64) -> Self {
-        let buffer = Vec::with_capacity(WRITE_BUFFER_LEN);
-        Self { file, seed, buffer, page_count: 0, written_len: 0 }
+impl PageWriter {
+    pub fn new(file: &NamedFile, seed: u64) -> Self {
+        let (file, buffer) = (file.clone(), Vec::with_capacity(WRITE_BUFFER_LEN));
+        let (page_count, written_len, row_count, first_rows) = Default::default();
+        Self { file, seed, buffer, page_count, written_len, row_count, first_rows }
     }
 
     /// Writes the sorted `rows` as a table and returns their count.
     pub fn write_table<const N: usize>(
         &mut self,
-        rows: impl Iterator<Item = Result<[u8; N], Error>>,
+        mut rows: impl Iterator<Item = Result<[u8; N], Error>>,
     ) -> Result<u64, Error> {
-        let (row_count, mut first_rows) = self.write_level(rows)?;
-        while first_rows.len() > 1 {
-            (_, first_rows) = self.write_level(first_rows.into_iter().map(Ok))?;
-        }
-        Ok(row_count)
+        rows.try_for_each(|row| self.add_row(&row?))?;
+        self.finish_table::<N>()
     }
 
-    /// Returns the row count and the first row of each page.
-    fn write_level<const N: usize>(
-        &mut self,
-        rows: impl Iterator<Item = Result<[u8; N], Error>>,
-    ) -> Result<(u64, Vec<[u8; N]>), Error> {
-        let (mut row_count, mut first_rows) = (0, Vec::new());
-        for row in rows {
-            let row = row?;
-            if row_count % Table::<N>::ROWS_PER_PAGE == 0 {
-                self.finish_page()?;
-                first_rows.push(row);
-            }
-            self.buffer.put_slice(&row);
-            row_count += 1;
+    /// Adds the next row of the current table.
+    pub fn add_row<const N: usize>(&mut self, row: &[u8; N]) -> Result<(), Error> {
+        if self.row_count.is_multiple_of(Table::<N>::ROWS_PER_PAGE) {
+            self.finish_page()?;
+            self.first_rows.put_slice(row);
         }
-        self.finish_page()?;
-        Ok((row_count, first_rows))
+        self.buffer.extend_from_slice(row);
+        self.row_count += 1;
+        Ok(())
+    }
+
+    /// Writes the levels above the added rows, and returns the count of those rows.
+    pub fn finish_table<const N: usize>(&mut self) -> Result<u64, Error> {
+        let row_count = self.row_count;
+        loop {
+            self.finish_page()?;
+            self.row_count = 0;
+            match mem::take(&mut self.first_rows).as_chunks::<N>().0 {
+                [] | [_] => return Ok(row_count),
+                rows => rows.iter().try_for_each(|row| self.add_row(row))?,
+            }
+        }
     }
 
     fn finish_page(&mut self) -> Result<(), Error> {
@@ -116,7 +147,7 @@ impl<'a> PageWriter<'a> {
     }
 
     /// Writes the remaining pages, followed by `footer`.
-    pub fn finish(mut self, footer: &[u8]) -> Result<(), Error> {
+    pub fn finish(&mut self, footer: &[u8]) -> Result<(), Error> {
         self.buffer.put_slice(footer);
         self.file.write(&self.buffer, self.written_len)
     }
@@ -168,7 +199,9 @@ impl<const N: usize> Table<N> {
 
     /// Returns the leaf where the rows from `start` on begin, as its index and those of its rows.
     fn seek(&self, start: &[u8; N]) -> Result<(u64, Bytes), Error> {
-        let count_lower = |rows: &Bytes| rows.as_chunks::<N>().0.partition_point(|row| row < start);
+        let count_lower = |rows: &Bytes| {
+            rows.as_chunks::<N>().0.partition_point(|row| compare_rows(row, start).is_lt())
+        };
         let mut index = 0;
         for height in (1..self.levels.len()).rev() {
             let child = count_lower(&self.read_rows(height, index)?).saturating_sub(1);
@@ -197,7 +230,9 @@ impl<const N: usize> Table<N> {
                 let exhausted = Ok((self.end_page, Bytes::new()));
                 return mem::replace(&mut cursor, exhausted).err().map(Err);
             };
-            let row = *rows[offset..].first_chunk::<N>().filter(|row| **row <= last)?;
+            let row = *rows[offset..]
+                .first_chunk::<N>()
+                .filter(|row| compare_rows(row, &last).is_le())?;
             offset += N;
             Some(Ok(row))
         })
@@ -208,7 +243,8 @@ impl<const N: usize> Table<N> {
 pub fn merge_rows<const N: usize>(
     sources: impl IntoIterator<Item = impl Iterator<Item = Result<[u8; N], Error>>>,
 ) -> impl Iterator<Item = Result<[u8; N], Error>> {
-    itertools::kmerge_by(sources, |a: &Result<_, _>, b: &Result<_, _>| {
-        a.as_ref().ok() < b.as_ref().ok()
+    itertools::kmerge_by(sources, |a: &Result<_, _>, b: &Result<_, _>| match (a, b) {
+        (Ok(a), Ok(b)) => compare_rows(a, b).is_lt(),
+        _ => b.is_ok(),
     })
 }

@@ -140,8 +140,8 @@ impl Store {
         Ok(())
     }
 
-    /// Returns the value of the last [`Self::save_expired_end`], or 0 if it is unreadable.
-    pub(super) fn read_expired_end(&self) -> u32 {
+    /// Returns the slot before which any release has removed records by expiry, or 0 if that is unknown.
+    pub fn read_expired_end(&self) -> u32 {
         let saved_end = self.files.read_state(EXPIRED_END_STATE).ok().flatten();
         saved_end.and_then(|mut value| value.try_get_u32().ok()).unwrap_or(0)
     }

@@ -6,6 +6,7 @@ mod loss;
 mod read;
 mod rebuild;
 mod recent_heads;
+mod recent_reports;
 mod recovery;
 mod relocation;
 mod scrub;
@@ -35,7 +36,6 @@ const SECTIONS_PER_RETENTION: u32 = 8;
 
 /// The durable state of one validator. Reads never wait for a sync, a flush or expiry.
 pub struct Store {
-    header: Header,
     sections: Arc<Sections>,
     index: Index,
     expired_roots: ExpiredRoots,
@@ -108,7 +108,6 @@ impl Store {
         index.replay(padding.start)?;
         let section_slots = config.retention_slots.div_ceil(SECTIONS_PER_RETENTION).max(1);
         let store = Self {
-            header,
             expired_roots: ExpiredRoots::open(sections.clone(), section_slots),
             parent_packages: ParentPackages::open(sections.clone(), section_slots),
             sections,
@@ -118,7 +117,7 @@ impl Store {
             direct_record_bytes: tuning.direct_record_bytes,
             max_write_duration: tuning.max_write_duration,
             recent_heads: RwLock::default(),
-            writer: Mutex::new(Writer::new(padding.end)),
+            writer: Mutex::new(Writer::new(padding.end, header)),
             is_recovered: false.into(),
             has_found_loss: false.into(),
             is_indexed: false.into(),
@@ -145,7 +144,7 @@ impl Store {
     }
 
     /// Does the index work that is due, and probes a failing disk. Call it about once per slot,
-    /// off the critical path: it usually returns at once, but a large merge takes seconds.
+    /// off the critical path: it usually returns at once, but the rebuild of a damaged run scans its sections.
     pub fn maintain(&self) -> Result<(), Error> {
         let paths = self.check_paths();
         let recovery = match self.writer.try_lock() {
@@ -210,9 +209,10 @@ impl Store {
         }
         // An append in progress may be adding a newer anchor to the active section.
         let mut writer = self.writer.lock();
+        let is_truncated = writer.truncate_failed_append().is_ok();
         let mut table = table.write();
         let expired = table.extract_if(.., |&section, totals| {
-            is_expired(section, totals) && writer.release_section(section)
+            is_expired(section, totals) && writer.release_section(section, is_truncated)
         });
         expired.map(|(section, _)| section).collect()
     }

@@ -32,7 +32,7 @@ impl Store {
     /// Returns all records with `key`, most recently appended first. A report appears once, unless
     /// shards with several indices were stored for it.
     pub fn find(&self, key: Key) -> Result<Vec<StoredRecord>, Error> {
-        self.read_matches(key, self.find_rows(key)?)
+        self.read_matches(key, self.find_rows(key, 0)?)
     }
 
     /// Iterates over the records with `key` from `first_anchor_slot` on, ordered by anchor slot and
@@ -43,7 +43,7 @@ impl Store {
         first_anchor_slot: u32,
     ) -> Result<impl DoubleEndedIterator<Item = Result<StoredRecord, Error>>, Error> {
         let mut rows_by_anchor = BTreeMap::<u32, Vec<KeyRow>>::new();
-        for row in self.find_rows(key)? {
+        for row in self.find_rows(key, first_anchor_slot)? {
             rows_by_anchor.entry(row.anchor_slot).or_default().push(row);
         }
         let groups = rows_by_anchor.split_off(&first_anchor_slot).into_values().map(move |rows| {
@@ -71,11 +71,25 @@ impl Store {
         Ok(false)
     }
 
-    /// Returns the rows of `key`. Their absence is an error while the index is incomplete.
-    fn find_rows(&self, key: Key) -> Result<Vec<KeyRow>, Error> {
+    /// Returns the most recently appended record with `key` that has shard `shard_index` and no known damage.
+    /// It reads no older run than that record's, so its cost does not grow with the history.
+    pub fn find_shard(&self, key: Key, shard_index: u16) -> Result<Option<StoredRecord>, Error> {
+        let indexed = self.check_indexed();
+        for row in self.index.iterate_key(key, 0) {
+            let mut records = self.read_matches(key, vec![row?])?.into_iter();
+            if let Some(record) = records.find(|record| record.shard_index() == Some(shard_index)) {
+                return Ok(Some(record));
+            }
+        }
+        indexed.map(|()| None)
+    }
+
+    /// Returns the rows of `key`, and may omit those before `first_anchor_slot`. Their absence is an
+    /// error while the index is incomplete.
+    fn find_rows(&self, key: Key, first_anchor_slot: u32) -> Result<Vec<KeyRow>, Error> {
         // The rebuild may end during the lookup.
         let indexed = self.check_indexed();
-        let rows = self.index.find_key(key)?;
+        let rows: Vec<_> = self.index.iterate_key(key, first_anchor_slot).try_collect()?;
         if rows.is_empty() { indexed.map(|()| rows) } else { Ok(rows) }
     }
 

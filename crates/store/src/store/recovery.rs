@@ -13,7 +13,7 @@ use super::write::Writer;
 use crate::aligned::DIRECT_ALIGNMENT;
 use crate::append_file::make_durable;
 use crate::directory::{INDEX, NamedFile, SECTIONS};
-use crate::sections::{Location, Sections, get_section_name};
+use crate::sections::{Location, Sections};
 use crate::{Error, StoredRecord};
 
 /// The last section of the previous process. No later start examines it once another follows it.
@@ -69,9 +69,11 @@ impl Store {
     /// Verifies the batch at `start`, makes it durable and only then indexes it.
     fn index_last_batch(&self, start: Location) -> Result<UnfinishedSection, Error> {
         let (section, salt) = (start.get_section(), self.sections.get_salt(start));
-        let file = self.open_for_writing(section)?;
+        let file = self.sections.open_file(section)?;
         let (mut records, mut torn_records, mut unreadable) = (Vec::new(), Vec::new(), Vec::new());
-        let (mut contents, mut end) = (Vec::new(), start);
+        // A copy that stands in for a block may itself be in the page cache alone.
+        let mut contents = self.sections.initial_files[&section].restored_tails.copies.clone();
+        let mut end = start;
         self.sections.scan(start..Location::MAX, |mut record| {
             let range = record.get_blocks_range();
             let len = (range.end - range.start) as usize;
@@ -88,14 +90,17 @@ impl Store {
                     }
                 }
                 // Unreadable blocks are not in the page cache, so there is nothing to rewrite.
-                None => unreadable
-                    .push((record.location, (record.entry.anchor_slot, record.entry.report_hash))),
+                None => unreadable.push((record.location, record.entry.get_position())),
             }
             records.push(record);
             Ok(())
         })?;
         make_durable(&file, &contents)?;
-        for record in &torn_records {
+        // A kill during a write leaves a prefix of its batch, which is no damage. Repair still adds the shard.
+        let is_written = |record: &&StoredRecord| {
+            self.sections.reaches_offset(section, record.get_blocks_range().end)
+        };
+        for record in torn_records.iter().filter(is_written) {
             self.damage.lock().report(record.entry.report_hash);
         }
         for (location, position) in unreadable {
@@ -105,15 +110,25 @@ impl Store {
         Ok(UnfinishedSection { end, torn_records })
     }
 
-    /// A cached handle may date from a time when the file system was read-only.
-    pub(super) fn open_for_writing(&self, section: u32) -> Result<NamedFile, Error> {
-        self.sections.directory.open(&get_section_name(section))
+    /// Release 0.3.0 reads no tail copy of a section, so a destroyed block is written back if no other
+    /// record can be in it.
+    fn write_restored_tails(&self, file: &NamedFile, section: u32) -> Result<(), Error> {
+        let restored = &self.sections.initial_files[&section].restored_tails;
+        for (&offset, tail) in restored.blocks.iter().filter(|_| !restored.has_unreadable_block) {
+            let [start, end] = [tail.len(), DIRECT_ALIGNMENT]
+                .map(|len| Location::new(section, offset + len as u64));
+            if self.sections.read_first_records(start..end, 1)?.is_empty() {
+                file.write(tail, offset)?;
+            }
+        }
+        Ok(())
     }
 
     /// Marks the torn records, and frees the zeros after the last record.
     fn finish_section(&self, section: &UnfinishedSection) -> Result<(), Error> {
         let (number, end) = (section.end.get_section(), section.end.get_offset());
-        let file = self.open_for_writing(number)?;
+        let file = self.sections.open_file(number)?;
+        self.write_restored_tails(&file, number)?;
         for record in &section.torn_records {
             // Recording the loss in the head keeps the guarantee, and survives restarts.
             let mut head = Vec::new();

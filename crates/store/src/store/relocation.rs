@@ -26,6 +26,9 @@ const MAX_STEP_RECORD_COUNT: usize = 512;
 const MAX_BATCH_LEN: u64 = 4 << 20;
 /// The batches of one call. At one call per slot, they exceed the full load's rate.
 const MAX_BATCH_COUNT: usize = 16;
+/// One call searches the index rows of this part of a section's span, or of this many slots.
+const SEARCH_STEPS_PER_SECTION_SPAN: u32 = 128;
+const MIN_SEARCH_STEP_SLOTS: u32 = 256;
 
 #[derive(Default)]
 pub struct Relocations {
@@ -96,7 +99,7 @@ impl Store {
             return Ok(());
         }
         self.discarded_anchor_end.fetch_max(anchor_slot_end, Ordering::SeqCst);
-        let (file, block_len) = (self.open_for_writing(section)?, DIRECT_ALIGNMENT as u64);
+        let (file, block_len) = (self.sections.open_file(section)?, DIRECT_ALIGNMENT as u64);
         self.sections.scan(get_range_from(Location::new(section, 0)), |record| {
             let range = record.get_blocks_range();
             // Without its last checksum, a section would look truncated.
@@ -134,9 +137,15 @@ impl Store {
     }
 
     fn find_backfilled_sections(&self, anchor_slot_end: u32) -> Result<(), Error> {
-        let (start, mut found) = (self.relocations.lock().searched_slot_end, BTreeSet::new());
+        let start = self.relocations.lock().searched_slot_end;
+        let start = start.max(self.get_anchor_slots().start.min(anchor_slot_end));
+        // After a start, the oldest run may have gigabytes of expired rows.
+        let step_slots =
+            MIN_SEARCH_STEP_SLOTS.max(self.section_slots / SEARCH_STEPS_PER_SECTION_SPAN);
+        let (end, mut found) =
+            (anchor_slot_end.min(start.saturating_add(step_slots)), BTreeSet::new());
         let first = SlotRow::encode_bound((start, [0; 32]), 0);
-        let last = SlotRow::encode_bound((anchor_slot_end, [0; 32]), 0);
+        let last = SlotRow::encode_bound((end, [0; 32]), 0);
         self.index.visit_reports(first, last, |rows| {
             found.extend(rows.iter().map(|row| row.location.get_section()));
             Ok(ControlFlow::Continue(()))
@@ -151,7 +160,7 @@ impl Store {
         }
         relocations.sections.retain(|section, _| table.contains_key(section));
         relocations.discarded_sections.retain(|section| table.contains_key(section));
-        relocations.searched_slot_end = anchor_slot_end;
+        relocations.searched_slot_end = end;
         Ok(())
     }
 
@@ -248,7 +257,7 @@ impl Store {
     }
 
     fn is_current(&self, record: &StoredRecord) -> Result<bool, Error> {
-        let rows = self.index.get_rows((record.entry.anchor_slot, record.entry.report_hash))?;
+        let rows = self.index.get_rows(record.entry.get_position())?;
         Ok(select_current(&rows).any(|row| row.location == record.location))
     }
 }

@@ -155,8 +155,9 @@ impl Store {
             let _ = scan_section(read, salt, range.clone(), |_| (), add_location)?;
         }
         let mut lost_rows = Vec::new();
-        for row in self.index.list_rows(&range)? {
-            if locations.binary_search(&row.location).is_err()
+        for row in self.index.list_section_rows(range.start.get_section())? {
+            if range.contains(&row.location)
+                && locations.binary_search(&row.location).is_err()
                 && select_current(&self.index.get_rows(row.get_position())?)
                     .any(|current| current.location == row.location)
             {

@@ -4,20 +4,18 @@ use std::collections::BTreeSet;
 
 use super::Store;
 use super::read::select_current;
+use super::recent_reports::RecentReports;
 use super::recovery::UnfinishedSection;
 use crate::append_file::AppendFile;
-use crate::directory::{SECTIONS, allow_absent};
+use crate::directory::{IDENTITY_FILE, SECTIONS, allow_absent};
 use crate::error::check_max_len;
+use crate::identity::Header;
 use crate::sections::{Location, SectionTotals, get_section_name};
-use crate::{Error, Record, StoredRecord, identity};
+use crate::tail_copy::SECTION_RECORDS_START;
+use crate::{Error, Record, StoredRecord};
 
 /// With the section size limit, this keeps every offset within 32 bits.
 const MAX_BATCH_LEN: usize = 1 << 30;
-/// A batch with a large record makes this many more batches direct, up to the maximum. A buffered
-/// append between two direct ones would prefill blocks that the next one overwrites.
-/// But a direct append of small records extends the file, and keeps their heads in memory.
-const DIRECT_BATCHES_PER_LARGE_BATCH: u32 = 6;
-const MAX_DIRECT_BATCH_COUNT: u32 = 32;
 /// Several shards of the largest package at 1,023 validators.
 const PROBE_LEN: usize = 1 << 20;
 
@@ -30,6 +28,10 @@ pub struct Writer {
     /// Each process starts a new section, so no write follows a torn one.
     active: Option<ActiveSection>,
     next_section: u32,
+    /// The content of `identity`, and the start of each new section.
+    header: Header,
+    /// Absent until the index is complete.
+    recent_reports: Option<RecentReports>,
 }
 
 struct ActiveSection {
@@ -37,7 +39,6 @@ struct ActiveSection {
     file: AppendFile,
     /// A record with this anchor or a later one starts the next section.
     anchor_slot_end: u32,
-    remaining_direct_batches: u32,
     /// The length of its records whose anchors are much older than its first batch's.
     backfilled_len: u64,
 }
@@ -50,13 +51,15 @@ pub enum Duplicates {
 }
 
 impl Writer {
-    pub fn new(last_batch: Location) -> Self {
+    pub fn new(last_batch: Location, header: Header) -> Self {
         let next_section = last_batch.get_section().saturating_add(1);
         Self {
             unconfirmed_batch: Some(last_batch),
             unfinished_section: None,
             active: None,
             next_section,
+            header,
+            recent_reports: None,
         }
     }
 
@@ -72,10 +75,25 @@ impl Writer {
             && self.active.as_ref().is_none_or(|active| active.number != section)
     }
 
+    /// Recovery examines only the last section, so the active one must end cleanly before another starts.
+    fn close_section(&mut self) -> Result<(), Error> {
+        self.active.iter_mut().try_for_each(|active| active.file.trim())?;
+        self.active = None;
+        Ok(())
+    }
+
+    /// Removes what a failed append has left in the active section. If the section expires, and its
+    /// removal fails, a later start would index those bytes without verifying them.
+    pub fn truncate_failed_append(&mut self) -> Result<(), Error> {
+        self.active.iter_mut().try_for_each(|active| active.file.truncate_failed_append())
+    }
+
     /// Stops writing to `section`. Returns false if it may hold records that are not yet indexed.
-    pub fn release_section(&mut self, section: u32) -> bool {
-        self.active.take_if(|active| active.number == section);
-        self.unconfirmed_batch.is_none_or(|start| start.get_section() != section)
+    /// `is_truncated` is the outcome of [`Self::truncate_failed_append`].
+    pub fn release_section(&mut self, section: u32, is_truncated: bool) -> bool {
+        self.active.take_if(|active| active.number == section && is_truncated);
+        self.active.as_ref().is_none_or(|active| active.number != section)
+            && self.unconfirmed_batch.is_none_or(|start| start.get_section() != section)
     }
 }
 
@@ -119,12 +137,21 @@ impl Store {
         let mut writer = self.writer.lock();
         self.finish_recovery(&mut writer)?;
 
+        if writer.recent_reports.is_none() && self.is_indexed() {
+            writer.recent_reports = Some(RecentReports::new(self.get_anchor_slots().end));
+        }
+        let is_new = |record: &Record| {
+            (writer.recent_reports.as_ref())
+                .is_some_and(|recent| recent.is_new(record.entry.get_position()))
+        };
         let (mut new_records, mut superseded) = (Vec::new(), Vec::new());
         let mut seen = BTreeSet::new();
         for record in records {
             let shard_index = record.shard.as_ref().map(|shard| shard.index);
             if seen.insert((record.entry.report_hash, shard_index))
-                && (duplicates == Duplicates::Keep || !self.is_stored(record, &mut superseded))
+                && (duplicates == Duplicates::Keep
+                    || is_new(record)
+                    || !self.is_stored(record, &mut superseded))
             {
                 new_records.push(record);
             }
@@ -132,27 +159,28 @@ impl Store {
         let anchor_slots = new_records.iter().map(|record| record.entry.anchor_slot);
         let Some(max_anchor_slot) = anchor_slots.max() else { return Ok(()) };
         self.index.flush_backlog()?;
+        let version =
+            new_records.iter().map(|record| record.get_format_version()).fold(0, u32::max);
+        self.raise_format_version(&mut writer, version)?;
 
+        let header = writer.header;
         let section = self.select_section(&mut writer, max_anchor_slot)?;
-        if is_direct {
-            section.remaining_direct_batches = MAX_DIRECT_BATCH_COUNT
-                .min(section.remaining_direct_batches + DIRECT_BATCHES_PER_LARGE_BATCH);
-        }
-        let max_len = identity::HEADER_LEN + batch_len;
+        let max_len =
+            batch_len + if section.file.get_len() == 0 { SECTION_RECORDS_START } else { 0 };
         let mut stored = Vec::with_capacity(new_records.len());
         let encode_batch = |data: &mut Vec<u8>, start| {
             let data_start = data.len();
             if start == 0 {
-                data.extend(self.header.encode());
+                data.extend(header.encode());
+                data.resize(data_start + SECTION_RECORDS_START, 0);
             }
             for record in &new_records {
                 let location =
                     Location::new(section.number, start + (data.len() - data_start) as u64);
-                stored.push(record.encode(data, self.header.salt, location, stored.is_empty()));
+                stored.push(record.encode(data, header.salt, location, stored.is_empty()));
             }
         };
-        if section.remaining_direct_batches > 0 {
-            section.remaining_direct_batches -= 1;
+        if is_direct {
             section.file.append_direct(max_len, encode_batch)?;
             self.recent_heads.write().extend(&stored);
         } else {
@@ -164,15 +192,28 @@ impl Store {
             .filter(|record| self.is_backfilled(record.entry.anchor_slot, first_anchor_slot));
         section.backfilled_len += backfilled.map(StoredRecord::get_encoded_len).sum::<u64>();
         self.index.insert(&stored);
+        if let Some(recent) = &mut writer.recent_reports {
+            stored.iter().for_each(|record| recent.insert(record.entry.get_position()));
+        }
         superseded.into_iter().for_each(|location| self.damage.lock().remove(location));
+        Ok(())
+    }
+
+    /// Makes a release that lacks `version` refuse the directory, and any section of later records.
+    fn raise_format_version(&self, writer: &mut Writer, version: u32) -> Result<(), Error> {
+        if version > writer.header.version {
+            let header = Header { version, ..writer.header };
+            self.sections.directory.replace_file(IDENTITY_FILE, &header.encode())?;
+            writer.close_section()?;
+            writer.header = header;
+        }
         Ok(())
     }
 
     /// Returns whether an intact copy of `record` is stored, and adds damaged ones to `superseded`.
     fn is_stored(&self, record: &Record, superseded: &mut Vec<Location>) -> bool {
         // A lookup that fails costs only a duplicate, so it does not stop the append.
-        let position = (record.entry.anchor_slot, record.entry.report_hash);
-        let rows = self.index.get_rows(position).unwrap_or_default();
+        let rows = self.index.get_rows(record.entry.get_position()).unwrap_or_default();
         let shard_index = record.shard.as_ref().map(|shard| shard.index);
         if shard_index.is_none() {
             if rows.iter().any(|row| matches!(self.read_head(row.location), Ok(Some(_)))) {
@@ -195,15 +236,13 @@ impl Store {
         writer: &'a mut Writer,
         anchor_slot: u32,
     ) -> Result<&'a mut ActiveSection, Error> {
-        if let Some(active) = &mut writer.active
+        if let Some(active) = &writer.active
             && active.file.get_len() > 0
             && (active.file.get_len() >= self.section_bytes.into()
                 || anchor_slot >= active.anchor_slot_end
                 || self.is_backfill_full(active.backfilled_len))
         {
-            // Recovery examines only the last section, so this one must end cleanly first.
-            active.file.trim()?;
-            writer.active = None;
+            writer.close_section()?;
         }
         let active = match writer.active.take() {
             Some(active) => active,
@@ -223,9 +262,8 @@ impl Store {
                 let anchor_slot_end = anchor_slot.saturating_add(self.section_slots);
                 ActiveSection {
                     number,
-                    file: AppendFile::new_aligned(file, 0),
+                    file: AppendFile::new_section(file, writer.header.salt),
                     anchor_slot_end,
-                    remaining_direct_batches: 0,
                     backfilled_len: 0,
                 }
             }

@@ -5,12 +5,15 @@ use std::slice;
 use std::sync::Arc;
 
 use coreguard_store::*;
+use itertools::Itertools;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::fixture::*;
 
 const FAULT_KINDS: [FaultKind; 3] = [FaultKind::Halt, FaultKind::NoSpace, FaultKind::SyncError];
+const CRASHES: [fn(&MemoryFileSystem); 2] =
+    [MemoryFileSystem::crash, MemoryFileSystem::crash_with_torn_blocks];
 
 /// Everything that the store has acknowledged, or reported as held after a restart.
 #[derive(Default)]
@@ -30,8 +33,11 @@ impl Model {
     fn run_step(&mut self, store: &Store) {
         self.step += 1;
         let (step, slot) = (self.step, 3 * self.step);
-        let batch: Vec<_> =
+        let mut batch: Vec<_> =
             (0..1 + step % 5).map(|n| create_record((8 * step + n).into(), slot)).collect();
+        if step % 7 == 0 {
+            batch[0] = add_overlap(batch[0].clone());
+        }
         let by_hash = batch.iter().map(|record| (record.entry.report_hash, record.clone()));
         self.attempted.extend(by_hash.clone());
         match store.append(&batch) {
@@ -124,7 +130,8 @@ fn inject_fault_at_every_step(tuning: Tuning) {
     assert!(healthy.get_operation_count() > 200);
     for after_operations in 0..healthy.get_operation_count() {
         for kind in FAULT_KINDS {
-            for is_restarted_first in [false, true] {
+            for (is_restarted_first, crash) in [false, true].into_iter().cartesian_product(CRASHES)
+            {
                 println!("{kind:?} after {after_operations} operations, {is_restarted_first}");
                 let disk = MemoryFileSystem::new(after_operations);
                 disk.set_fault(Some(Fault { kind, after_operations }));
@@ -133,7 +140,7 @@ fn inject_fault_at_every_step(tuning: Tuning) {
                     disk.set_fault(None);
                     model.check_records(&open_store(&disk));
                 }
-                disk.crash();
+                crash(&disk);
                 model.check_all(&open_store(&disk));
             }
         }
@@ -142,6 +149,15 @@ fn inject_fault_at_every_step(tuning: Tuning) {
 
 #[test]
 fn random_sequences_of_faults_restarts_and_power_losses_lose_nothing() {
+    run_random_sequences(MemoryFileSystem::crash);
+}
+
+#[test]
+fn random_sequences_with_torn_blocks_lose_nothing() {
+    run_random_sequences(MemoryFileSystem::crash_with_torn_blocks);
+}
+
+fn run_random_sequences(crash: fn(&MemoryFileSystem)) {
     for seed in 0..220 {
         let tuning = if seed < 150 { TUNING } else { DIRECT_TUNING };
         println!("seed {seed}");
@@ -158,7 +174,7 @@ fn random_sequences_of_faults_restarts_and_power_losses_lose_nothing() {
                 store = None;
             }
             if store.is_none() && rng.random_bool(0.5) {
-                disk.crash();
+                crash(&disk);
             }
             disk.set_fault(None);
             if rng.random_bool(0.5) {
@@ -167,7 +183,7 @@ fn random_sequences_of_faults_restarts_and_power_losses_lose_nothing() {
                 model.check_records(store);
             }
         }
-        disk.crash();
+        crash(&disk);
         model.check_all(&open_store(&disk));
     }
 }
@@ -250,7 +266,7 @@ fn a_power_loss_that_destroys_the_written_blocks_loses_nothing_acknowledged() {
     let records = create_records(12, 1);
     for direct_record_bytes in [0, usize::MAX] {
         let tuning = Tuning { direct_record_bytes, ..TUNING };
-        for after_operations in 0..80 {
+        for after_operations in 0..100 {
             println!("after {after_operations} operations, {tuning:?}");
             let disk = MemoryFileSystem::new(after_operations);
             drop(try_open(&disk, tuning));

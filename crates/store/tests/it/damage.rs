@@ -228,8 +228,8 @@ fn an_index_beyond_the_memory_limit_needs_a_writable_disk() {
     let disk = create_filled_disk(9, 400).0.snapshot();
     remove_index(&disk);
     disk.set_fault(Some(Fault { kind: FaultKind::NoSpace, after_operations: 0 }));
-    let open_with_limit = |max_run_records| {
-        let tuning = Tuning { max_run_records, ..TUNING };
+    let open_with_limit = |max_memory_records| {
+        let tuning = Tuning { max_memory_records, ..TUNING };
         Store::open_tuned(Arc::new(disk.clone()), create_config(), tuning)
     };
     assert!(matches!(open_with_limit(200), Err(Error::Io { .. })));

@@ -17,29 +17,31 @@ fn create_mixed_records(period: usize) -> Vec<Record> {
 }
 
 #[test]
-fn mixed_appends_write_little_twice_and_lookups_read_nothing() {
+fn mixed_appends_write_little_twice_and_lookups_of_large_records_read_nothing() {
     let disk = ObservedFileSystem(MemoryFileSystem::new(1), Arc::default());
     let store = Store::open(Arc::new(disk.clone()), create_config()).unwrap();
     let records = create_mixed_records(5);
-    disk.1.buffered_write_count.store(0, Relaxed);
+    disk.1.buffered_write_bytes.store(0, Relaxed);
     records.chunks(1).for_each(|batch| store.append(batch).unwrap());
-    assert_eq!(disk.1.buffered_write_count.load(Relaxed), 0);
-    let excess_bytes = disk.1.direct_write_bytes.load(Relaxed) - store.get_stats().section_bytes;
+    let written_bytes =
+        disk.1.direct_write_bytes.load(Relaxed) + disk.1.buffered_write_bytes.load(Relaxed);
+    let excess_bytes = written_bytes - store.get_stats().section_bytes;
     assert!(excess_bytes <= 4096 * 121, "{excess_bytes} bytes");
 
-    let find_all = || assert!(records.iter().all(|record| find_report(&store, record).is_some()));
+    let mut large_records = records.iter().step_by(5);
+    let find_all = || assert!(large_records.all(|record| find_report(&store, record).is_some()));
     assert_eq!(disk.1.count_read_bytes(find_all), 0);
     store.expire(1).unwrap();
     assert!(find_report(&store, &records[0]).is_none());
 }
 
 #[test]
-fn a_rare_large_record_leaves_most_appends_buffered() {
+fn only_appends_with_a_large_record_are_direct() {
     let disk = ObservedFileSystem(MemoryFileSystem::new(1), Arc::default());
     let store = Store::open(Arc::new(disk.clone()), create_config()).unwrap();
-    disk.1.buffered_write_count.store(0, Relaxed);
     create_mixed_records(30).chunks(1).for_each(|batch| store.append(batch).unwrap());
-    assert_eq!(disk.1.buffered_write_count.load(Relaxed), 96);
+    let direct_bytes = disk.1.direct_write_bytes.load(Relaxed);
+    assert!((4 * 77_000..4 * 90_000).contains(&direct_bytes), "{direct_bytes} bytes");
 }
 
 #[test]
@@ -48,7 +50,7 @@ fn the_scrub_finds_damage_in_records_whose_heads_are_cached() {
     let (store, records) = (open_store(&disk), &create_mixed_records(1)[..3]);
     store.append(records).unwrap();
     // The first head, and the bundle shard of the second record.
-    for offset in [200, 120_000] {
+    for offset in [12_400, 132_000] {
         flip_byte(&disk, &list_files(&disk, "sections")[0], offset);
     }
     assert_eq!(store.scrub(usize::MAX).unwrap().damaged_count, 2);

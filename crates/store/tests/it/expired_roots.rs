@@ -107,34 +107,17 @@ fn parent_packages_survive_a_full_disk_merges_and_power_losses_until_they_are_re
 }
 
 #[test]
-#[should_panic(expected = "the root is lost")]
-fn roots_that_a_full_disk_refuses_survive_a_restart() {
-    let (disk, records) = (MemoryFileSystem::new(1), create_records(20, 1));
-    let store = open_store(&disk);
-    append_and_maintain(&store, &records);
-    disk.set_fault(Some(Fault { kind: FaultKind::NoFreeBlocks, after_operations: 0 }));
-    let _ = store.expired_roots().save_expiring(20);
-    store.expire(20).unwrap();
-    let _ = store.expired_roots().save_expiring(20);
-    disk.crash();
-    let roots = find_roots(&open_store(&disk), &records[0]);
-    assert_eq!(roots[0], [records[0].entry.segments_root].into(), "the root is lost");
-}
-
-#[test]
-fn confirmed_roots_survive_a_power_loss_until_they_are_removed() {
-    let (disk, [hash, root, other_root]) = (MemoryFileSystem::new(1), [[1; 32], [2; 32], [3; 32]]);
-    for roots in [vec![(root, Some((hash, 1, 7)))], vec![(root, None), (other_root, None)]] {
-        open_store(&disk).expired_roots().save_confirmed(roots, 9).unwrap();
+fn certified_roots_survive_a_power_loss_until_they_are_removed() {
+    let (disk, [root, other_root]) = (MemoryFileSystem::new(1), [[2; 32], [3; 32]]);
+    for roots in [&[(root, 7)][..], &[(root, 5), (other_root, 9)]] {
+        open_store(&disk).expired_roots().save_certified(roots).unwrap();
         disk.crash();
     }
     let store = open_store(&disk);
     let roots = store.expired_roots();
-    roots.remove_before(9).unwrap();
-    assert_eq!(roots.find_matching_roots(hash, 1, 7).unwrap(), [root].into());
-    assert_eq!(roots.find_matching_roots(hash, 0, 7).unwrap(), [].into());
+    roots.remove_before(7).unwrap();
     assert_eq!(roots.find_last_anchor(root).unwrap(), Some(7));
-    assert_eq!(roots.find_last_anchor(other_root).unwrap(), Some(0));
+    assert_eq!(roots.find_last_anchor(other_root).unwrap(), Some(9));
     roots.remove_before(10).unwrap();
     assert_eq!(count_files(&disk), 0);
 }

@@ -17,13 +17,17 @@ pub const DIRECTORY: &str = "/data";
 pub const TUNING: Tuning = Tuning {
     flush_records: 8,
     max_run_records: 4096,
+    merge_step_rows: 1 << 20,
+    max_memory_records: 4096,
     section_bytes: 1 << 20,
     direct_record_bytes: 32 << 10,
     max_write_duration: Duration::MAX,
 };
 
 /// Makes about one in ten records of [`create_record`] large, so that both kinds of append occur.
-pub const DIRECT_TUNING: Tuning = Tuning { direct_record_bytes: 4500, ..TUNING };
+/// Each merge takes several steps.
+pub const DIRECT_TUNING: Tuning =
+    Tuning { direct_record_bytes: 4500, merge_step_rows: 70, ..TUNING };
 
 pub fn create_config() -> StoreConfig {
     let identity = Identity { network_id: [1; 32], validator_key: [2; 32] };
@@ -59,9 +63,19 @@ pub fn create_record(seed: u64, anchor_slot: u32) -> Record {
         bundle_shard: create_bytes(rng, bundle_len),
         segment_shards: create_bytes(rng, 12 * segment_count),
         segment_shard_len: 12,
+        overlap_len: 0,
         proof: create_bytes(rng, 320),
     };
     Record { entry, shard: Some(shard) }
+}
+
+/// Makes the bundle shard of `record` end with three quarters of its segment shards.
+pub fn add_overlap(mut record: Record) -> Record {
+    let shard = record.shard.as_mut().unwrap();
+    shard.overlap_len = shard.segment_shards.len() / 4 * 3;
+    shard.bundle_shard =
+        [&shard.bundle_shard[..], &shard.segment_shards[..shard.overlap_len]].concat().into();
+    record
 }
 
 /// Returns `count` records, `per_slot` of them for each anchor slot from 0 on.
@@ -117,6 +131,10 @@ pub fn list_files(disk: &MemoryFileSystem, subdirectory: &str) -> Vec<PathBuf> {
 }
 
 pub fn flip_byte(disk: &MemoryFileSystem, path: &Path, offset: u64) {
+    if path.starts_with(Path::new(DIRECTORY).join("sections")) {
+        assert!(offset < disk.open(path, false).unwrap().get_len().unwrap());
+        return invert_section_byte(disk, path, offset).unwrap();
+    }
     let (file, mut byte) = (disk.open(path, false).unwrap(), [0]);
     assert_eq!(file.read_at(&mut byte, offset).unwrap(), 1);
     file.write_at(&[!byte[0]], offset).unwrap();
@@ -135,7 +153,7 @@ type Hook = Box<dyn Fn() + Send + Sync>;
 #[derive(Default)]
 pub struct Observer {
     pub read_bytes: AtomicU64,
-    pub buffered_write_count: AtomicU64,
+    pub buffered_write_bytes: AtomicU64,
     pub direct_write_bytes: AtomicU64,
     pub prefetched_ranges: RwLock<Vec<Range<u64>>>,
     pub read_ranges: RwLock<Vec<Range<u64>>>,
@@ -201,7 +219,7 @@ impl File for ObservedFile {
         self.0.read_at(buffer, offset)
     }
     fn write_at(&self, data: &[u8], offset: u64) -> io::Result<()> {
-        self.1.buffered_write_count.fetch_add(1, Ordering::Relaxed);
+        self.1.buffered_write_bytes.fetch_add(data.len() as u64, Ordering::Relaxed);
         self.0.write_at(data, offset)
     }
     fn write_direct(&self, data: &[u8], offset: u64) -> io::Result<()> {

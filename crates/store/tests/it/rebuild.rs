@@ -99,7 +99,8 @@ fn a_start_resumes_a_rebuild_and_reads_a_bounded_part_of_the_sections() {
         disk.get_read_count() - start_count
     };
     let full_count = count_reads(&|disk| drop(open_store(disk)), &disk.snapshot());
-    assert!(count_reads(&|disk| drop(open_without_rebuild(disk)), &disk) < full_count / 5);
+    let start_count = count_reads(&|disk| drop(open_without_rebuild(disk)), &disk);
+    assert!(start_count < full_count / 5, "{start_count} of {full_count} reads");
     let store = open_without_rebuild(&disk);
     while store.get_stats().record_count < 1_000 {
         store.rebuild_index().unwrap();

@@ -39,7 +39,7 @@ fn a_run_with_three_levels_finds_every_record() {
 }
 
 #[test]
-fn an_append_is_one_write_and_one_sync_and_a_repeat_is_free() {
+fn an_append_is_one_write_one_tail_copy_and_one_sync_and_a_repeat_is_free() {
     let disk = MemoryFileSystem::new(3);
     let (store, records) = (open_store(&disk), create_records(5, 5));
     store.append(&records[..1]).unwrap();
@@ -49,8 +49,24 @@ fn an_append_is_one_write_and_one_sync_and_a_repeat_is_free() {
     store.append(&[strip_shard(&records[2])]).unwrap();
     store.maintain().unwrap();
     store.expire(0).unwrap();
-    assert_eq!(disk.get_operation_count(), operation_count + 2);
+    assert_eq!(disk.get_operation_count(), operation_count + 3);
     assert_eq!(store.get_stats().record_count, 5);
+}
+
+#[test]
+fn commits_of_any_size_add_little_padding() {
+    let records = create_records(600, 600);
+    let measure_sections = |batch_len| {
+        let store = Store::open(Arc::new(MemoryFileSystem::new(3)), create_config()).unwrap();
+        records.chunks(batch_len).for_each(|batch| store.append(batch).unwrap());
+        store.get_stats().section_bytes
+    };
+    let unpadded_bytes = measure_sections(records.len());
+    for batch_len in [1, 2, 5, 10, 20, 40, 80] {
+        let padding_len = (measure_sections(batch_len) - unpadded_bytes) / 600;
+        let max_len = if batch_len <= 5 { 10 } else { 60 };
+        assert!(padding_len <= max_len, "{padding_len} bytes per record in batches of {batch_len}");
+    }
 }
 
 #[test]

@@ -36,10 +36,10 @@ fn a_foreign_directory_is_refused_unchanged() {
 
     let (file, mut header) = (disk.open("/data/identity".as_ref(), false).unwrap(), [0; 92]);
     file.read_at(&mut header, 0).unwrap();
-    header[19] = 2;
+    header[19] = 3;
     let checksum = twox_hash::XxHash3_64::oneshot(&header).to_be_bytes();
     file.write_at(&[&header[..], &checksum].concat(), 0).unwrap();
-    assert!(matches!(open(identity), Some(Error::UnsupportedVersion { found: 2, supported: 1 })));
+    assert!(matches!(open(identity), Some(Error::UnsupportedVersion { found: 3, supported: 2 })));
 }
 
 /// A failure here means that the format changed: released directories would become unreadable.
@@ -61,7 +61,7 @@ fn format_version_1_is_stable() {
         data.truncate(data.iter().rposition(|&byte| byte != 0).unwrap() + 1);
         content.extend([path.to_str().unwrap().as_bytes(), &data].concat());
     }
-    assert_eq!(twox_hash::XxHash3_64::oneshot(&content), 12_074_992_224_759_120_321);
+    assert_eq!(twox_hash::XxHash3_64::oneshot(&content), 16_841_092_887_613_333_863);
 }
 
 #[test]
@@ -315,17 +315,19 @@ fn a_log_without_tail_copies_is_read_and_continued() {
 }
 
 #[test]
-#[should_panic(expected = "the value has gone back")]
 fn destroyed_overwrite_on_a_full_disk_keeps_the_previous_value() {
-    let disk = MemoryFileSystem::new(1);
-    open_store(&disk).files().append_state("time", &[0]).unwrap();
-    disk.set_fault(Some(Fault { kind: FaultKind::NoFreeBlocks, after_operations: 0 }));
-    let store = open_store(&disk);
-    (1..=9).for_each(|value| store.files().append_state("time", &[value]).unwrap());
-    disk.crash();
-    // A power loss during the last write destroys its block.
-    let (path, len) = disk.list_files().into_iter().find(|file| file.0.ends_with("time")).unwrap();
-    disk.make_block_unreadable(&path, (len - 1) / 4_096 * 4_096);
-    let value = open_store(&disk).files().read_state("time").unwrap().unwrap();
-    assert!(value[0] >= 8, "the value has gone back to {}", value[0]);
+    for blocks_from_end in 0..5 {
+        let disk = MemoryFileSystem::new(1);
+        open_store(&disk).files().append_state("time", &[0]).unwrap();
+        disk.set_fault(Some(Fault { kind: FaultKind::NoFreeBlocks, after_operations: 0 }));
+        let store = open_store(&disk);
+        (1..=9).for_each(|value| store.files().append_state("time", &[value]).unwrap());
+        disk.crash();
+        // A power loss during the last write destroys its block.
+        let (path, len) =
+            disk.list_files().into_iter().find(|file| file.0.ends_with("time")).unwrap();
+        disk.make_block_unreadable(&path, ((len - 1) / 4_096 - blocks_from_end) * 4_096);
+        let value = open_store(&disk).files().read_state("time").unwrap().unwrap();
+        assert!(value[0] >= 8, "the value has gone back to {}", value[0]);
+    }
 }

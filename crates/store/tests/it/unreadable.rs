@@ -105,7 +105,14 @@ fn build_large_record(anchor_slot: u8) -> Record {
     };
     let [segment_shards, proof] = Default::default();
     let bundle_shard = vec![anchor_slot; 40_000].into();
-    let shard = ShardData { index: 0, bundle_shard, segment_shards, segment_shard_len: 0, proof };
+    let shard = ShardData {
+        overlap_len: 0,
+        index: 0,
+        bundle_shard,
+        segment_shards,
+        segment_shard_len: 0,
+        proof,
+    };
     Record { entry, shard: Some(shard) }
 }
 

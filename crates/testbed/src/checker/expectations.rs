@@ -82,8 +82,21 @@ fn check_class(run: &MergedRun, expectation: &Expectation, class: usize) -> Vec<
         }
         Some(check)
     })
+    .chain(check_finality(run, expectation, class, &available))
     .chain(check_holders(run, expectation, class, &available))
     .collect()
+}
+
+fn check_finality(
+    run: &MergedRun,
+    expectation: &Expectation,
+    class: usize,
+    packages: &[&PackageOutcome],
+) -> Option<Check> {
+    let bound = Bound::Max(expectation.final_p99_ms?);
+    let times_ms = packages.iter().map(|package| package.followed_ms.unwrap_or(f64::INFINITY));
+    let name = format!("final_p99_ms {} {}", expectation.slots, run.scenario.rollups[class].name);
+    Some(Check::from_bound(name, packages.len(), get_percentile(times_ms, 0.99), bound))
 }
 
 fn check_holders(

@@ -13,14 +13,14 @@ use tokio::time::{Instant, sleep};
 use super::{MergedRun, Tally, open_history};
 use crate::{
     cluster::Layout,
-    history::{ValidatorEvent, ValidatorRecord},
+    history::{BlockShape, ValidatorEvent, ValidatorRecord},
     summary::PackageOutcome,
 };
 
 /// Blocks need a quorum, so a few validators' histories show what all have.
 const WATCHED_NODE_COUNT: usize = 8;
 /// How long a run waits for its last certifications: a pending entry is listed every 16 blocks.
-const MAX_WAIT_BLOCKS: u32 = 40;
+pub const MAX_WAIT_BLOCKS: u32 = 40;
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// The first eight bytes of a package hash.
@@ -40,6 +40,8 @@ pub struct BlockSighting {
     #[serde_as(as = "Hex")]
     pub hash: Hash,
     pub round: u32,
+    #[serde(default)]
+    pub shape: BlockShape,
     pub run_slot: f64,
     #[serde(skip)]
     pub certified: Vec<PackagePrefix>,

@@ -171,6 +171,9 @@ fn add_up_samples(mut samples: Vec<ResourceSample>) -> Vec<ResourceSample> {
             total.rss_bytes += sample.rss_bytes;
             total.cpu_seconds += sample.cpu_seconds;
             total.written_bytes += sample.written_bytes;
+            total.machine.busy_seconds += sample.machine.busy_seconds;
+            total.machine.idle_seconds += sample.machine.idle_seconds;
+            total.machine.stolen_seconds += sample.machine.stolen_seconds;
         }
         is_same_time
     });

@@ -3,11 +3,11 @@
 use super::{BlockSighting, MergedRun, packages::check_rejection};
 use crate::{
     faults::Injection,
-    report::{LatencyPlot, Report},
+    report::{LatencyPlot, PhaseTables, Report},
     scenario::{FaultKind, Overrides, SlotRange, tests::HEADER},
     summary::{
-        Computation, GuaranteeSighting, PackageOutcome, RunIdentity, SignatureDeparture, Summary,
-        Timeline,
+        Computation, Custody, GuaranteeSighting, PackageOutcome, RunIdentity, SignatureDeparture,
+        Summary, Timeline,
     },
     timebase::Timebase,
     usage::Usage,
@@ -84,6 +84,15 @@ fn bounds_count_a_missing_receipt_as_infinite_latency() {
     assert!(!evaluate_check(&summaries, "invariant 6").0);
     let text = Report::new(summaries.into()).unwrap().to_string();
     assert!(text.contains("slowest packages: [3, 4,") && text.ends_with("\np99_ms=inf"), "{text}");
+}
+
+#[test]
+fn finality_counts_each_package_with_a_receipt() {
+    let mut summaries = create_summaries("slots = [0, 10]\nfinal_p99_ms = 3000");
+    summaries[0].packages[1..].iter_mut().for_each(|package| package.followed_ms = Some(2_500.0));
+    assert_eq!(evaluate_check(&summaries, "final_p99_ms"), (false, Some(f64::INFINITY)));
+    summaries[0].packages[0].receipt_ms = None;
+    assert_eq!(evaluate_check(&summaries, "final_p99_ms"), (true, Some(2_500.0)));
 }
 
 #[test]
@@ -206,8 +215,8 @@ fn rejection_is_false_if_a_hash_that_it_covers_is_guaranteed() {
     }
 }
 
-#[test]
-fn critical_path_follows_the_later_signer_of_the_receipt() {
+/// As [`create_summaries`], but the first package takes 1 s and has its guarantors' timelines.
+fn create_traced_summaries() -> [Summary; 2] {
     let mut summaries = create_summaries("slots = [0, 10]");
     let (package, package_hash) = (&mut summaries[0].packages[0], [1; 32].into());
     (package.receipt_ms, package.receipt_hash) = (Some(1_000.0), Some(package_hash));
@@ -228,7 +237,36 @@ fn critical_path_follows_the_later_signer_of_the_receipt() {
             }),
         },
     ));
-    let report = Report::new(summaries.into()).unwrap();
+    summaries
+}
+
+#[test]
+fn phase_tables_compare_the_slowest_package_with_its_limit() {
+    let mut summaries = create_traced_summaries();
+    for summary in &mut summaries {
+        let links = "[cluster]\nlink_mbit = 8\nregion_shares = [1]\nrtt_ms = [[40]]";
+        summary.run.scenario_text = summary.run.scenario_text.replace("[cluster]", links);
+    }
+    let package = &mut summaries[0].packages[0];
+    package.input_len = 25_000;
+    package.custody = Some(Custody { shard_len: 0, expiry_slot: 100.0 });
+    let text = PhaseTables::new(summaries.into()).unwrap().to_string();
+    let words = Vec::from_iter(text.split_whitespace()).join(" ");
+    for expected in [
+        // Four trips of 20 ms, two uploads of 25 ms, and 100 ms of refine.
+        "has the receipt 1000 1000 1000 1000 limit 230 230 230 230",
+        "traced or not 300 300 1000 1000",
+        "waiting for a CPU NaN 260.0",
+        // Those of slots 0, 3, 4, 7 and 8.
+        "due within 1 s of a rotation 44.4 100.0",
+    ] {
+        assert!(words.contains(expected), "{expected} is not in {text}");
+    }
+}
+
+#[test]
+fn critical_path_follows_the_later_signer_of_the_receipt() {
+    let report = Report::new(create_traced_summaries().into()).unwrap();
     let [median, slowest] = &report.critical_paths[..] else { panic!("{report}") };
     assert_eq!((median.package_count, median.traced_count), (2, 0));
     assert_eq!((slowest.package_count, slowest.traced_count), (1, 1));
@@ -254,8 +292,14 @@ fn header_lists_the_mtu_first_and_equal_hardware_once() {
 #[test]
 fn ledger_must_have_one_block_per_height_and_certify_each_receipt() {
     let mut summaries = create_summaries("slots = [0, 10]\nin_slot_min = 1");
-    let create_block =
-        |hash| BlockSighting { height: 1, hash, round: 0, run_slot: 0.0, certified: Vec::new() };
+    let create_block = |hash| BlockSighting {
+        height: 1,
+        hash,
+        round: 0,
+        shape: Default::default(),
+        run_slot: 0.0,
+        certified: Vec::new(),
+    };
     summaries.iter_mut().for_each(|summary| summary.blocks.push(create_block([1; 32])));
     summaries[0].packages[0].receipt_hash = Some([7; 32].into());
     assert!(!evaluate_check(&summaries, "invariant 7").0);

@@ -62,9 +62,9 @@ impl ValidatorHistory {
                         SignatureDeparture { validator, run_slot, package_hash, report_hash };
                     history.signatures.push(signature);
                 }
-                ValidatorEvent::BlockFinal { height, hash, round, certified } => history
+                ValidatorEvent::BlockFinal { height, hash, round, shape, certified } => history
                     .blocks
-                    .extend([BlockSighting { height, hash, round, run_slot, certified }]),
+                    .extend([BlockSighting { height, hash, round, shape, run_slot, certified }]),
                 ValidatorEvent::Guaranteed(guarantee) => history.guarantees.push(*guarantee),
                 ValidatorEvent::Configured { changed_settings } => {
                     history.settings.extend(changed_settings)

@@ -22,8 +22,8 @@ const STARTUP_CPU_PER_CONNECTION: Duration = Duration::from_micros(3_500);
 /// Lower bounds, so that only a run that cannot fit is refused.
 const MEMORY_PER_NODE: u64 = 8 << 20;
 const MEMORY_PER_CONNECTION: u64 = 32 << 10;
-/// The guarantee, proof and history record that accompany each stored shard, and its share of a
-/// commit's padding. `full-count.toml` uses about 1,600 bytes per shard, with the shard itself.
+/// The guarantee, proof and history record that accompany each stored shard.
+/// `full-count.toml` uses about 1,600 bytes per shard, with the shard itself.
 const DISK_OVERHEAD_PER_SHARD: f64 = 1_400.0;
 const DESCRIPTORS_PER_NODE: u64 = 3;
 

@@ -133,6 +133,9 @@ pub struct Layout {
 struct AddressPlan {
     hosts: Vec<IpAddr>,
     base_port: u16,
+    /// Whether endpoints are spread over the last byte of the only host's address. The validators of a
+    /// sample stand for machines of their own, and would use relays if they shared an address.
+    is_spread: bool,
 }
 
 impl AddressPlan {
@@ -147,12 +150,19 @@ impl AddressPlan {
             let (index, count) = (deployment.host_index, hosts.len());
             return Err(NotRunnable(format!("host index {index} is not below {count} hosts")));
         }
-        Ok(Self { hosts, base_port: deployment.base_port })
+        let is_spread = deployment.sample_groups.is_some();
+        Ok(Self { hosts, base_port: deployment.base_port, is_spread })
     }
 
     fn get_address(&self, host_index: usize, endpoint: usize) -> SocketAddr {
         let port = self.base_port.wrapping_add(endpoint as u16);
-        SocketAddr::new(self.hosts[host_index % self.hosts.len()], port)
+        match self.hosts[host_index % self.hosts.len()] {
+            IpAddr::V4(host) if self.is_spread => {
+                let [first, second, third, _] = host.octets();
+                ([first, second, third, 1 + (endpoint % 254) as u8], port).into()
+            }
+            host => SocketAddr::new(host, port),
+        }
     }
 
     /// Hosts that share an address need distinct reader ports.
@@ -375,7 +385,7 @@ impl Layout {
 }
 
 /// Assigns `count` endpoints to regions in proportion to `region_shares`, in random order.
-fn draw_regions(scenario: &Scenario, purpose: &str, count: usize) -> Vec<u8> {
+pub(crate) fn draw_regions(scenario: &Scenario, purpose: &str, count: usize) -> Vec<u8> {
     let shares = &scenario.cluster.region_shares;
     let total_share: f64 = shares.iter().sum();
     let (mut regions, mut cumulative_share) = (Vec::new(), 0.0);

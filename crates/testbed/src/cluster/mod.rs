@@ -47,6 +47,7 @@ use crate::{
     tickets::{Submission, prove_submissions},
     timebase::{get_time_until, get_timestamp},
 };
+pub(crate) use layout::draw_regions;
 pub use layout::{Deployment, Layout, MAX_READERS, NodeSpec};
 
 /// What the cluster's tasks share.
@@ -230,11 +231,12 @@ impl Cluster {
             }
         }
         let Some(node) = layout.list_local_nodes().next() else { return Ok(()) };
-        let (local_address, peer) = (layout.nodes[node].address, layout.nodes[node].to_peer());
-        let offer = schedule::offer_records(&layout.schedule, local_address, &peer);
+        let peers =
+            Vec::from_iter(layout.list_local_nodes().map(|node| layout.nodes[node].to_peer()));
+        let offer = schedule::offer_records(&layout.schedule, layout.nodes[node].address, &peers);
         let result = timeout(get_time_until(layout.timebase.start_time), offer).await;
         (result.map_err(anyhow::Error::from).flatten())
-            .with_context(|| format!("validator {node} did not accept the schedule records"))
+            .context("the ledger did not make the schedule records final before slot 0")
     }
 
     /// Returns the network and the position of every participant.

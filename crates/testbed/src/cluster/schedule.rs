@@ -2,7 +2,6 @@
 
 use std::{collections::BTreeMap, fmt::Display, net::SocketAddr, sync::Arc};
 
-use anyhow::ensure;
 use coreguard_network::{Endpoint, EndpointConfig, Role, TrafficClass, bind_socket};
 use coreguard_protocol::{
     ChainView, DEFAULT_PACKAGES_PER_SLOT, EpochIndex, Network, PeerDetails, RecordList, Schedule,
@@ -100,28 +99,33 @@ pub(super) fn add_replacements(
     Ok(schedule)
 }
 
-/// Offers the signed records of `schedule`, if any, to `validator`, which spreads them.
+/// Offers the signed records of `schedule`, if any, to `validators`, until a block has made them final.
 pub(super) async fn offer_records(
     schedule: &Schedule,
     local_address: SocketAddr,
-    validator: &PeerDetails,
+    validators: &[PeerDetails],
 ) -> anyhow::Result<()> {
-    let mut end_epoch = schedule.network().first_record().epochs().end;
-    if end_epoch == schedule.end_epoch() {
+    let first_end_epoch = schedule.network().first_record().epochs().end;
+    if first_end_epoch == schedule.end_epoch() {
         return Ok(());
     }
     let secret_key = Seed::generate().derive_signing_key().to_secret_bytes();
     let config = EndpointConfig::new(secret_key, schedule.network().id(), Role::Builder);
     let endpoint = Endpoint::new(config, bind_socket(SocketAddr::new(local_address.ip(), 0))?)?;
-    while end_epoch < schedule.end_epoch() {
-        let mut stream =
-            endpoint.open(validator, kind::OFFER_SCHEDULE, TrafficClass::Reads).await?;
-        stream.send(codec::encode(&schedule.get_records(end_epoch, MAX_LISTED_RECORDS))).await?;
-        stream.finish();
-        let accepted_end_epoch = codec::decode(&stream.receive(MAX_SMALL_MESSAGE_LEN).await?)?;
-        ensure!(accepted_end_epoch > end_epoch, "its schedule still ends at epoch {end_epoch}");
-        end_epoch = accepted_end_epoch;
-    }
+    let offer = async |validator| {
+        let mut end_epoch = first_end_epoch;
+        while end_epoch < schedule.end_epoch() {
+            let mut stream =
+                endpoint.open(validator, kind::OFFER_SCHEDULE, TrafficClass::Reads).await?;
+            stream
+                .send(codec::encode(&schedule.get_records(end_epoch, MAX_LISTED_RECORDS)))
+                .await?;
+            stream.finish();
+            end_epoch = codec::decode(&stream.receive(MAX_SMALL_MESSAGE_LEN).await?)?;
+        }
+        anyhow::Ok(())
+    };
+    futures::future::try_join_all(validators.iter().map(offer)).await?;
     endpoint.close().await;
     Ok(())
 }

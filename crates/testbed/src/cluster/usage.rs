@@ -8,7 +8,7 @@ use rustix::process::Pid;
 use super::{Layout, host::read_field};
 use crate::{
     faults::{NodeId, disk::measure_tree},
-    history::{DiskSample, HolderSample, ResourceSample},
+    history::{DiskSample, HolderSample, MachineTimes, ResourceSample},
     scenario::Scenario,
 };
 
@@ -40,6 +40,19 @@ fn read_usage(pid: Pid) -> Option<Usage> {
         cpu_ticks: get_field(14)? + get_field(15)?,
         // `write_bytes` counts a whole folio for each small record. Datagrams are not in `wchar`.
         written_bytes: read("io").and_then(|io| read_field(&io, "wchar:")).unwrap_or(0),
+    })
+}
+
+fn read_machine_times() -> Option<MachineTimes> {
+    let stat = fs::read_to_string("/proc/stat").ok()?;
+    let fields = stat.lines().next()?.split_whitespace().skip(1).map(str::parse::<f64>);
+    let ticks_per_second = rustix::param::clock_ticks_per_second() as f64;
+    let seconds = Vec::from_iter(fields.flatten().map(|ticks| ticks / ticks_per_second));
+    let [user, nice, system, idle, iowait, irq, softirq, steal] = *seconds.first_chunk()?;
+    Some(MachineTimes {
+        busy_seconds: user + nice + system + irq + softirq,
+        idle_seconds: idle + iowait,
+        stolen_seconds: steal,
     })
 }
 
@@ -102,5 +115,9 @@ pub(super) fn take_samples(
     }
     let cpu_seconds = total.cpu_ticks as f64 / rustix::param::clock_ticks_per_second() as f64;
     let Usage { rss_bytes, written_bytes, .. } = total;
-    (ResourceSample { run_slot, running_count, rss_bytes, cpu_seconds, written_bytes }, disks)
+    let machine = read_machine_times().unwrap_or_default();
+    (
+        ResourceSample { run_slot, running_count, rss_bytes, cpu_seconds, written_bytes, machine },
+        disks,
+    )
 }

@@ -3,12 +3,12 @@
 use std::{
     collections::HashMap,
     fs, io,
-    os::unix::fs::{FileExt, MetadataExt},
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     sync::Arc,
 };
 
-use coreguard_store::{OsFileSystem, locate_shards};
+use coreguard_store::{OsFileSystem, invert_section_byte, locate_shards};
 use rand::{Rng, seq::IndexedRandom};
 
 /// Maps the error for an absent file to `None`.
@@ -75,14 +75,8 @@ pub fn corrupt_shards(directory: &Path, fraction: f64, rng: &mut impl Rng) -> io
     let count = (shards.len() as f64 * fraction).ceil() as usize;
     for shard in shards.choose_multiple(rng, count).collect::<Vec<_>>() {
         let offset = rng.random_range(shard.range.clone());
-        let file = allow_absent(fs::File::options().read(true).write(true).open(&shard.path))?;
-        let mut byte = [0];
         // The section may have expired, or its last record may still be being written.
-        if let Some(file) = file
-            && file.read_at(&mut byte, offset)? == 1
-        {
-            file.write_all_at(&[!byte[0]], offset)?;
-        }
+        allow_absent(invert_section_byte(&OsFileSystem, &shard.path, offset))?;
     }
     Ok(())
 }

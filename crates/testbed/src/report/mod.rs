@@ -1,6 +1,8 @@
 //! The report of a run. It serializes to JSON, in which an infinite or absent figure is `null`,
 //! and displays as text.
 
+mod limit;
+mod phases;
 mod plot;
 mod slots;
 mod tail;
@@ -11,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::Serialize;
 
 use self::tail::CriticalPaths;
-pub use self::{plot::LatencyPlot, slots::SlotTable, tail::PathBreakdown};
+pub use self::{phases::PhaseTables, plot::LatencyPlot, slots::SlotTable, tail::PathBreakdown};
 use crate::{
     checker::{Check, MergedRun, check_expectations, check_invariants, get_percentile},
     scenario::{Expectation, Overrides, SlotRange},

@@ -6,6 +6,7 @@ use std::{
     ops::Range,
 };
 
+use coreguard_protocol::ValIndex;
 use serde::Serialize;
 
 use crate::{
@@ -47,14 +48,16 @@ pub struct PathBreakdown {
 }
 
 /// The times after one package's due time at which it reached each milestone at one signer.
-struct CriticalPath<'a> {
-    verified_ms: f64,
-    refined_ms: f64,
-    encoded_ms: f64,
-    signed_ms: f64,
-    receipt_ms: f64,
-    refine_cpu_ms: f64,
-    encode_cpu_ms: f64,
+pub(super) struct CriticalPath<'a> {
+    pub signer: ValIndex,
+    pub admitted_ms: f64,
+    pub verified_ms: f64,
+    pub refined_ms: f64,
+    pub encoded_ms: f64,
+    pub signed_ms: f64,
+    pub receipt_ms: f64,
+    pub refine_cpu_ms: f64,
+    pub encode_cpu_ms: f64,
     refine_usage: &'a Usage,
 }
 
@@ -69,6 +72,8 @@ impl<'a> CriticalPath<'a> {
         let refined_ms = (computation.refined_slot - package.due_slot) * slot_ms;
         let admitted_ms = refined_ms - timeline.get_elapsed_ms("refined")?;
         Some(Self {
+            signer: timeline.validator,
+            admitted_ms,
             verified_ms: admitted_ms + timeline.get_elapsed_ms("verified")?,
             refined_ms,
             encoded_ms: admitted_ms + timeline.get_elapsed_ms("encoded")?,
@@ -109,6 +114,10 @@ impl<'a> CriticalPaths<'a> {
             Some((package.id, find_last_signed(paths.collect::<Option<Vec<_>>>()?)?))
         };
         Self { by_package_id: run.records.packages.iter().filter_map(trace_package).collect() }
+    }
+
+    pub fn find(&self, package: &PackageOutcome) -> Option<&CriticalPath<'a>> {
+        self.by_package_id.get(&package.id)
     }
 
     /// Returns the measured CPU time of the package's refine, or else the planned one.

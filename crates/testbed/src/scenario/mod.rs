@@ -51,6 +51,9 @@ pub struct Scenario {
     pub reads: Vec<Reads>,
     #[serde(default)]
     pub expect: Vec<Expectation>,
+    /// The followers of the final order on each host, each of one core.
+    #[serde(default)]
+    pub followers: usize,
     /// The file's `slot_ms`, if it is overridden.
     #[serde(skip)]
     written_slot_ms: Option<u32>,
@@ -183,6 +186,7 @@ pub struct Expectation {
     pub stall_max: Option<f64>,
     pub available_min: Option<f64>,
     pub available_max: Option<f64>,
+    pub final_p99_ms: Option<f64>,
     pub holders_slot: Option<f64>,
     pub holders_min: Option<ValIndex>,
     pub ticket_peak_max: Option<f64>,

@@ -1,11 +1,11 @@
 //! The other cores' packages as real validators see them: requests for imports, then shards.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use coreguard_client::PackageBuilder;
 use coreguard_coding::SEGMENTS_PER_PAGE;
 use coreguard_network::{TrafficClass, get_transfer_time};
-use coreguard_node::{ImportPath, Settings, is_relayed};
+use coreguard_node::{ImportPath, Settings};
 use coreguard_protocol::{
     ChainView, CoreIndex, Mappings, Package, Reason, ReportGuarantee, Seed, Slot, ValIndex,
     ValSignature, VerifiedBundle, VerifiedGuarantee, WorkReport, get_guarantee_message,
@@ -23,7 +23,6 @@ use tokio::time::{sleep, timeout};
 use super::{
     StandIn, StandIns,
     plan::{Origin, SamplePackage},
-    relay::find_relay,
     timing::Arrival,
 };
 use crate::{
@@ -94,32 +93,16 @@ impl StandIns {
         let lead = &self.members[&guarantors[rng.random_range(0..guarantors.len())]];
 
         let due_limit = self.layout.timebase.get_time(start_slot - MIN_REPLAY_AGE_SLOTS);
-        let (mut pushes, mut rows) = (Vec::new(), Vec::new());
-        let parameters = self.layout.schedule.parameters();
-        let is_relayed = is_relayed(parameters, Settings::default().shard_relay, guarantee);
-        let recipients: BTreeSet<_> = (self.real_validators.keys())
-            .filter_map(|&index| match is_relayed {
-                true => find_relay(&self.layout, index, start_slot),
-                false => Some(index),
-            })
-            .collect();
-        let is_computed = self.is_computed(package);
-        for recipient in recipients.into_iter().filter(|_| is_computed) {
+        let (mut pushes, is_computed) = (Vec::new(), self.is_computed(package));
+        for &recipient in self.real_validators.keys().filter(|_| is_computed) {
             let arrivals = (self.measurements.draw_arrivals(package.class, due_limit, &mut rng))
                 .unwrap_or_else(|| vec![self.estimate_arrival(package, &mut rng)]);
             // A recipient stays in one guarantor's third, and a duplicate comes from the next.
             let senders = guarantors.iter().cycle().skip(usize::from(recipient) % guarantors.len());
             for (sender, arrival) in senders.map(|index| &self.members[index]).zip(arrivals) {
-                match is_relayed {
-                    true => rows.push(async move {
-                        self.wait_for_push_time(package, guarantee, start_time, arrival).await;
-                        self.is_reachable(sender.index).then_some(())?;
-                        self.push_through_relay(sender, recipient, package_id, guarantee).await
-                    }),
-                    false => pushes.push(
-                        self.push_shard(sender, recipient, package, guarantee, start_time, arrival),
-                    ),
-                }
+                pushes.push(
+                    self.push_shard(sender, recipient, package, guarantee, start_time, arrival),
+                );
             }
         }
         let imports = self.draw_imports(package, &mut rng);
@@ -129,7 +112,7 @@ impl StandIns {
                 ImportPath::Shards => self.fetch_from_assurers(lead, imports, &mut rng).await,
             }
         };
-        tokio::join!(Box::pin(fetch), join_all(pushes), join_all(rows));
+        tokio::join!(Box::pin(fetch), join_all(pushes));
         Ok(())
     }
 

@@ -4,11 +4,8 @@ use std::collections::{BTreeMap, HashMap};
 
 use coreguard_coding::Shard;
 use coreguard_protocol::{
-    Hash, Package, SegmentTreeRoot, Slot, VerifiedGuarantee, WorkPackageHash,
-    messages::{
-        GuaranteeKey, ListPosition, ListRequest, MAX_LISTED_GUARANTEES, SealScope, ShardRequest,
-        SlotList,
-    },
+    Hash, Package, SegmentTreeRoot, VerifiedGuarantee, WorkPackageHash,
+    messages::{GuaranteeKey, ListPosition, ListRequest, MAX_LISTED_GUARANTEES, ShardRequest},
 };
 
 use super::{data::SyntheticData, plan::SamplePlan};
@@ -70,10 +67,6 @@ impl Ledger {
     ) -> Option<&'a SyntheticData> {
         let guarantee = self.by_key.get(&GuaranteeKey::SegmentsRoot(segments_root))?;
         plan.data.get(self.package_ids.get(&guarantee.erasure_root().0)?)
-    }
-
-    pub fn build_lists(&self, scope: &SealScope) -> BTreeMap<Slot, SlotList> {
-        scope.build_lists(self.by_position.values())
     }
 
     /// Returns one page of the listing.

@@ -11,7 +11,6 @@
 //! | `ledger` | Holds the guarantees and shards of all stand-ins |
 //! | `timing` | Measures the real validators, and replays the measurements |
 //! | `guarantor` | Requests the imports and pushes the shards of the other cores |
-//! | `relay` | Relays small shards, and sends those of the other cores through relays |
 //! | `server` | Answers pushes, reads and sync requests |
 //! | `tickets` | Submits, forwards and acknowledges tickets |
 
@@ -20,7 +19,6 @@ mod guarantor;
 mod ledger;
 mod plan;
 mod push;
-mod relay;
 mod server;
 mod tickets;
 mod timing;
@@ -35,9 +33,7 @@ use tokio_util::sync::CancellationToken;
 
 pub(crate) use self::data::{SYNTHETIC_CODE_HASH, derive_synthetic_exports};
 pub use self::plan::SamplePlan;
-use self::{
-    ledger::Ledger, plan::Origin, relay::RelayQueues, tickets::Duties, timing::Measurements,
-};
+use self::{ledger::Ledger, plan::Origin, tickets::Duties, timing::Measurements};
 use crate::{
     NotRunnable,
     cluster::Layout,
@@ -58,7 +54,6 @@ pub struct StandIns {
     real_validators: BTreeMap<ValIndex, PeerDetails>,
     ledger: RwLock<Ledger>,
     measurements: Measurements,
-    relay_queues: RelayQueues,
     duties: Duties,
     counters: Mutex<BTreeMap<&'static str, u64>>,
     failure: SetOnce<String>,
@@ -126,7 +121,6 @@ impl StandIns {
             real_validators,
             ledger: RwLock::default(),
             measurements: Measurements::default(),
-            relay_queues: RelayQueues::default(),
             duties: Duties::default(),
             counters: Mutex::default(),
             failure: SetOnce::new(),
@@ -134,6 +128,7 @@ impl StandIns {
         });
         for &index in this.members.keys() {
             this.spawn(this.clone().serve_streams(index));
+            this.spawn(this.clone().serve_calls(index));
         }
         this.spawn_packages()?;
         this.spawn_submissions(tickets)?;

@@ -3,16 +3,12 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 
 use coreguard_coding::SEGMENT_LEN;
-use coreguard_node::Rows;
 use coreguard_protocol::{ChainView, CoreBudget, CoreIndex, Cost, Hash, SLOT_COST, ValIndex};
 use jam_std_common::{GUARANTEE_MIN_SIGNATURES, hash_raw, max_import_footprint_in_bundle};
 use rand::seq::SliceRandom;
 use rayon::prelude::*;
 
-use super::{
-    data::{DataGenerator, SyntheticData},
-    relay::find_relay,
-};
+use super::data::{DataGenerator, SyntheticData};
 use crate::{
     NotRunnable,
     cluster::Layout,
@@ -84,20 +80,14 @@ impl SamplePlan {
         let parameters = layout.schedule.parameters();
         let generator = DataGenerator::new(parameters.code(), &scenario.derive_seed("shards"));
         let generate_data = |package: &SamplePackage| {
-            let Origin::StandIns { start_slot, .. } = package.origin else { return None };
+            let Origin::StandIns { .. } = package.origin else { return None };
             let PlannedPackage { id, export_count, .. } = package.planned;
             let (rng, len) = (&mut scenario.derive_rng(("shards", id)), package.get_bundle_len());
             if imported_ids.contains(&id) {
                 return Some((id, generator.generate_importable(len, export_count, rng)));
             }
-            // A real relay gets the shards of its whole row.
-            let list_holders = |index| match find_relay(layout, index, start_slot) == Some(index) {
-                true => Rows::new(parameters).get_members(index),
-                false => index..index + 1,
-            };
             let shard_indices = (layout.list_local_nodes())
-                .flat_map(|node| list_holders(layout.nodes[node].index))
-                .map(|index| parameters.get_shard_index(package.core, index));
+                .map(|node| parameters.get_shard_index(package.core, layout.nodes[node].index));
             Some((id, generator.generate_shards(len, export_count, shard_indices, rng)))
         };
         let data = packages.par_iter().filter_map(generate_data).collect();

@@ -1,7 +1,9 @@
 //! One push of a stand-in's shard to a real validator.
 
+use std::time::Duration;
+
 use coreguard_coding::Shard;
-use coreguard_network::{Stream, TrafficClass};
+use coreguard_network::{CallOutcome, Error, Stream, TrafficClass};
 use coreguard_protocol::{
     ChainView, ValIndex, VerifiedGuarantee, codec,
     messages::{
@@ -9,13 +11,15 @@ use coreguard_protocol::{
     },
 };
 use coreguard_request::CallError;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use super::{StandIn, StandIns, plan::SamplePackage, timing::Arrival};
 use crate::timebase::{Timestamp, get_time_until, get_timestamp};
 
 /// A push that starts this much after its time shows that the stand-ins lack CPU time.
 const MAX_PUSH_LATENESS_US: u64 = 50_000;
+/// When a push that was sent as a call is repeated on a stream.
+const CALL_RETRY_DELAY: Duration = Duration::from_millis(500);
 
 impl StandIns {
     /// Performs CE 204 or 241 with the timing of `arrival`, for a package that began at `start_time`.
@@ -76,6 +80,21 @@ impl StandIns {
             ),
         };
         let push = async {
+            let mut calls = sender.endpoint.create_call_set(stream_kind);
+            let peer = &self.real_validators[&assurer].id;
+            let request = [&messages[..], &[codec::encode(&None::<ValIndex>)]].concat();
+            if early_stream.is_none() && calls.send(0, peer, TrafficClass::Shards, &request) {
+                // A guarantor has its quorum before most retries are due, and then waits longer.
+                let retry_instant = Instant::now() + CALL_RETRY_DELAY;
+                while let Ok(mut outcomes) = timeout_at(retry_instant, calls.receive()).await {
+                    match outcomes.pop() {
+                        Some((_, CallOutcome::Reply(_))) => return Ok(()),
+                        Some((_, CallOutcome::Refused(code))) => return Err(Error::Reset(code)),
+                        _ => {}
+                    }
+                }
+                self.add_to_counter("pushes_repeated", 1);
+            }
             let mut stream = match early_stream {
                 Some(stream) => stream,
                 None => open(stream_kind).await?,
@@ -85,11 +104,11 @@ impl StandIns {
             stream.receive(MAX_SMALL_MESSAGE_LEN).await?;
             stream.receive_end().await
         };
-        self.measure_push(sender.index, assurer, stream_kind, 1, push).await
+        self.measure_push(sender.index, assurer, stream_kind, push).await
     }
 
     /// Returns at the end of `arrival`, from which on the stand-ins know `guarantee`.
-    pub(super) async fn wait_for_push_time(
+    async fn wait_for_push_time(
         &self,
         package: &SamplePackage,
         guarantee: &VerifiedGuarantee,
@@ -103,13 +122,12 @@ impl StandIns {
         self.add_to_counter("pushes_late", is_late.into());
     }
 
-    /// Awaits a `push` of `shard_count` shards, whose reply time stand-ins then copy.
-    pub(super) async fn measure_push<T>(
+    /// Awaits `push`, whose reply time stand-ins then copy.
+    async fn measure_push<T>(
         &self,
         sender: ValIndex,
         assurer: ValIndex,
         stream_kind: u8,
-        shard_count: usize,
         push: impl Future<Output = Result<T, impl Into<CallError>>>,
     ) -> Option<T> {
         let round_trip_time = self.layout.get_round_trip_time(&self.scenario, sender, assurer);
@@ -119,10 +137,9 @@ impl StandIns {
             .then(|| self.measurements.register_push(round_trip_time));
         let start = Instant::now();
         let reply = self.complete_request(stream_kind, push).await?;
-        let (reply_time, shard_count) =
-            (start.elapsed().saturating_sub(round_trip_time), shard_count as u64);
-        self.add_to_counter("pushes_assured", shard_count);
-        self.add_to_counter("pushes_assured_total_us", shard_count * reply_time.as_micros() as u64);
+        let reply_time = start.elapsed().saturating_sub(round_trip_time);
+        self.add_to_counter("pushes_assured", 1);
+        self.add_to_counter("pushes_assured_total_us", reply_time.as_micros() as u64);
         if let Some(measurement) = measurement {
             // The receiver is gone once newer pushes have replaced this one.
             let _ = measurement.send(reply_time);

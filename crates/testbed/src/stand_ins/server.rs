@@ -10,12 +10,11 @@ use coreguard_network::{Incoming, PeerId, TrafficClass};
 use coreguard_protocol::{
     AddressAnnouncement, Assurance, ChainView, Reason, Refusal, ValIndex, VerifiedGuarantee,
     WorkReportHash,
-    codec::{decode, decode_sequence, encode, encode_sequence},
+    codec::{decode, decode_sequence, encode},
     messages::{
         CustodyStatus, GuaranteeKey, GuaranteeLookup, ListPosition, ListResponse, NetworkTime,
-        NodeStatus, PackageRequest, ProcessInfo, RepairStatus, Seal, SealBounds, SealRequest,
-        SegmentShardsRequest, SegmentsRequest, ShardRequest, SlotListsRequest,
-        compute_slot_digests, kind,
+        NodeStatus, PackageRequest, ProcessInfo, RepairStatus, SegmentShardsRequest,
+        SegmentsRequest, ShardRequest, kind,
     },
 };
 use tokio::time::{Instant, sleep};
@@ -41,38 +40,58 @@ impl StandIns {
         }
     }
 
+    /// Serves the pushes that real validators send as calls.
+    pub(super) async fn serve_calls(self: Arc<Self>, index: ValIndex) {
+        while let Some(calls) = self.members[&index].endpoint.accept_calls().await {
+            for call in calls
+                .into_iter()
+                .filter(|call| call.kind == kind::PUSH_SHARD && !self.is_mute(index))
+            {
+                let this = self.clone();
+                self.spawn(async move {
+                    // A stand-in is connected to no aggregator.
+                    let [request @ .., _aggregator] =
+                        call.split_messages::<5>().unwrap_or_default();
+                    match this.answer_push(&this.members[&index], call.peer, &request, &[]).await {
+                        Ok(reply) => drop(call.reply(reply)),
+                        Err(error) => this
+                            .report_failure(format!("a stand-in cannot answer a call: {error:#}")),
+                    }
+                });
+            }
+        }
+    }
+
+    fn is_mute(&self, index: ValIndex) -> bool {
+        self.list_faults(index, 0.0).any(|fault| fault == FaultKind::Mute)
+    }
+
     async fn serve_stream(
         self: &Arc<Self>,
         member: &StandIn,
         Incoming { peer, kind, mut stream, .. }: Incoming,
     ) -> coreguard_network::Result<()> {
         // A builder tries stand-ins only after the real group has left its core.
-        if matches!(kind, kind::SUBMIT_AND_WATCH | kind::WATCH_PACKAGE) {
+        if matches!(kind, kind::SUBMIT_AND_WATCH | kind::SUBMIT_DIRECT | kind::WATCH_PACKAGE) {
             self.add_to_counter("submissions_refused", 1);
             stream.reset(Refusal::from(Reason::Overloaded).to_stream_code());
             return Ok(());
         }
-        stream.set_dormant(matches!(kind, kind::PUSH_SHARD_EARLY | kind::RELAY_SHARDS));
+        stream.set_dormant(kind == kind::PUSH_SHARD_EARLY);
         let (mut request, mut arrival_times) = (Vec::new(), Vec::new());
         while let Some(message) = stream.receive_optional(usize::MAX).await? {
             request.push(message);
             arrival_times.push(get_timestamp());
         }
-        if is_data_request(kind)
-            && self.list_faults(member.index, 0.0).any(|fault| fault == FaultKind::Mute)
-        {
+        if is_data_request(kind) && self.is_mute(member.index) {
             sleep(MUTE_TIMEOUT).await;
             return Ok(());
         }
         let reply = match kind {
-            kind::PUSH_SHARD | kind::PUSH_SHARD_EARLY => {
-                self.answer_push(member, peer, &request, &arrival_times).await
-            }
-            kind::PUSH_SHARDS => self.answer_batch(member, &request.concat()).await,
-            kind::RELAY_SHARDS => match self.relay_row(member, peer, &request, &mut stream).await {
-                Ok(()) => return Ok(()),
-                Err(error) => Err(error),
-            },
+            kind::PUSH_SHARD | kind::PUSH_SHARD_EARLY => self
+                .answer_push(member, peer, &request, &arrival_times)
+                .await
+                .map(|reply| vec![reply]),
             _ => self.answer_request(member, kind, &request.concat()),
         };
         match reply.map_err(anyhow::Error::downcast::<Reason>) {
@@ -95,7 +114,7 @@ impl StandIns {
         sender: PeerId,
         request: &[Bytes],
         arrival_times: &[Timestamp],
-    ) -> anyhow::Result<Vec<Bytes>> {
+    ) -> anyhow::Result<Bytes> {
         let (guarantee, parts, early_times) = match (request, arrival_times) {
             ([_header, parts @ .., guarantee], &[_, bundle_time, segments_time, _, _]) => {
                 (guarantee, parts, Some([bundle_time, segments_time]))
@@ -110,7 +129,7 @@ impl StandIns {
         let shard = Shard { bundle_shard, segment_shards, justification };
         self.store_shard(package_id, &guarantee, member.index, shard);
         self.measurements.wait_for_reply_time(Instant::now()).await;
-        Ok(vec![encode(&self.sign_assurance(member, &guarantee))])
+        Ok(encode(&self.sign_assurance(member, &guarantee)))
     }
 
     /// Returns the ID of the real builder's package that `guarantee` reports on.
@@ -176,26 +195,12 @@ impl StandIns {
                 let time_ms = get_timestamp() / 1_000;
                 vec![encode(&NetworkTime { time_ms, floor_ms: time_ms })]
             }
-            kind::GET_RETENTION_TIME => vec![encode(&Some(get_timestamp() / 1_000))],
             kind::GET_PROCESS_INFO => {
                 vec![encode(&ProcessInfo { uptime_ms: 0, version: "stand-in".into() })]
             }
             kind::LIST_DISCONNECTED_PEERS => vec![encode(&Vec::<ValIndex>::new())],
             // A client asks after an unanswered dial. No validator of a run announces an address.
             kind::EXCHANGE_ADDRESSES => vec![encode(&Vec::<AddressAnnouncement>::new())],
-            kind::GET_SEAL => {
-                let request: SealRequest = decode(message)?;
-                let current_slot = self.layout.timebase.get_network_slot(get_timestamp());
-                let end = self.layout.schedule.parameters().get_settled_anchor_end(current_slot);
-                let bounds = SealBounds { current_slot, sealed_end: end, closed_end: end };
-                let digests = compute_slot_digests(&self.ledger.read().build_lists(&request.scope));
-                vec![encode(&Seal::new(&request, bounds, digests))]
-            }
-            kind::GET_SLOT_LISTS => {
-                let request: SlotListsRequest = decode(message)?;
-                let lists = self.ledger.read().build_lists(&request.get_scope());
-                vec![encode_sequence(request.select_lists(lists))]
-            }
             kind::LIST_GUARANTEES => {
                 let entries = self.ledger.read().list_positions(decode(message)?);
                 vec![encode(&ListResponse { is_synced: true, entries })]

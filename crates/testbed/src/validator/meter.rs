@@ -18,6 +18,7 @@ use crate::usage::Usage;
 pub(super) struct Meter {
     start: Instant,
     flush_count: AtomicU64,
+    flush_us: AtomicU64,
     shard_count: AtomicU64,
     stream_counts: Mutex<BTreeMap<u8, u64>>,
     threads: Mutex<Threads>,
@@ -36,18 +37,30 @@ struct ThreadSample {
     /// Kept open: opening it for each of a slot's samples cost a validator 4% of its CPU time.
     schedstat: File,
     pool: String,
+    counters: SchedulerCounters,
+}
+
+/// The fields of a thread's `schedstat`.
+#[derive(Clone, Copy, Default)]
+struct SchedulerCounters {
     cpu_us: u64,
+    run_queue_us: u64,
     context_switch_count: u64,
 }
 
 impl Meter {
     pub fn new() -> Self {
-        let (flush_count, shard_count, stream_counts, threads) = Default::default();
-        Self { start: Instant::now(), flush_count, shard_count, stream_counts, threads }
+        let (flush_count, flush_us, shard_count, stream_counts, threads) = Default::default();
+        Self { start: Instant::now(), flush_count, flush_us, shard_count, stream_counts, threads }
     }
 
-    pub fn count_flush(&self) {
+    /// Counts and times `flush`.
+    pub fn measure_flush<T>(&self, flush: impl FnOnce() -> T) -> T {
+        let start = Instant::now();
+        let result = flush();
         self.flush_count.fetch_add(1, Relaxed);
+        self.flush_us.fetch_add(start.elapsed().as_micros() as u64, Relaxed);
+        result
     }
 
     pub fn count_shard(&self) {
@@ -70,13 +83,14 @@ impl Meter {
         for directory in tasks.flatten().map(|task| task.path()) {
             let sample = previous_samples.remove(&directory).or_else(|| open_thread(&directory));
             let Some(mut sample) = sample else { continue };
-            let Some((cpu_us, context_switch_count)) = read_schedstat(&sample.schedstat) else {
-                continue;
-            };
+            let Some(current) = read_schedstat(&sample.schedstat) else { continue };
+            let previous = replace(&mut sample.counters, current);
             *total.cpu_us.entry(sample.pool.clone()).or_default() +=
-                cpu_us.saturating_sub(replace(&mut sample.cpu_us, cpu_us));
-            let previous_count = replace(&mut sample.context_switch_count, context_switch_count);
-            total.context_switch_count += context_switch_count.saturating_sub(previous_count);
+                current.cpu_us.saturating_sub(previous.cpu_us);
+            *total.run_queue_us.entry(sample.pool.clone()).or_default() +=
+                current.run_queue_us.saturating_sub(previous.run_queue_us);
+            total.context_switch_count +=
+                current.context_switch_count.saturating_sub(previous.context_switch_count);
             samples.insert(directory, sample);
         }
         if let Some(cpu_us) = measure_child_cpu_us().filter(|&cpu_us| cpu_us > 0) {
@@ -85,6 +99,7 @@ impl Meter {
         Usage {
             elapsed_us: self.start.elapsed().as_micros() as u64,
             flush_count: self.flush_count.load(Relaxed),
+            flush_us: self.flush_us.load(Relaxed),
             shard_count: self.shard_count.load(Relaxed),
             ..total.clone()
         }
@@ -108,15 +123,19 @@ fn open_thread(directory: &Path) -> Option<ThreadSample> {
         fs::read_to_string(directory.join("comm")).ok()?.trim_end().into()
     };
     let schedstat = File::open(directory.join("schedstat")).ok()?;
-    Some(ThreadSample { schedstat, pool, cpu_us: 0, context_switch_count: 0 })
+    Some(ThreadSample { schedstat, pool, counters: SchedulerCounters::default() })
 }
 
-/// Returns a thread's CPU time in microseconds and its context switches, unless it has ended.
-fn read_schedstat(file: &File) -> Option<(u64, u64)> {
+/// Returns `None` if the thread has ended.
+fn read_schedstat(file: &File) -> Option<SchedulerCounters> {
     let mut buffer = [0; 64];
     let len = file.read_at(&mut buffer, 0).ok()?;
     // The fields are nanoseconds on a CPU, nanoseconds in a run queue, and time slices.
     let fields = str::from_utf8(&buffer[..len]).ok()?.split_whitespace();
     let parse_field = |index| fields.clone().nth(index)?.parse::<u64>().ok();
-    Some((parse_field(0)? / 1_000, parse_field(2)?))
+    Some(SchedulerCounters {
+        cpu_us: parse_field(0)? / 1_000,
+        run_queue_us: parse_field(1)? / 1_000,
+        context_switch_count: parse_field(2)?,
+    })
 }

@@ -179,7 +179,11 @@ fn build_environment(
         faults: faults.clone(),
         recorder: recorder.clone(),
         meter: meter.clone(),
-        forger: sabotage.map(|sabotage| Forger { sabotage, key: derive_key() }),
+        forger: sabotage.map(|sabotage| Forger {
+            sabotage,
+            key: derive_key(),
+            signed_reports: Mutex::default(),
+        }),
         key: derive_key(),
         segment_shard_len: network.parameters().code().segment_shard_len(),
         rng: Mutex::new(SmallRng::from_seed(config.fault_seed)),
@@ -249,7 +253,9 @@ async fn record_slot_usage(node: &Node, timebase: Timebase, recorder: &Recorder,
     let mut previous = measure_at(first_slot).await;
     for run_slot in first_slot.. {
         let current = measure_at(run_slot + 1).await;
-        recorder.append(ValidatorEvent::SlotEnded { run_slot, usage: current.clone() - &previous });
+        let mut usage = current.clone() - &previous;
+        usage.pacer_bits = usage.elapsed_us * node.get_status().network.send_rate_mbit;
+        recorder.append(ValidatorEvent::SlotEnded { run_slot, usage });
         previous = current;
     }
 }

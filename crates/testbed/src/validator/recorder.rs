@@ -12,7 +12,7 @@ use std::{
     sync::Arc,
 };
 
-use coreguard_ledger::{Entry, EventKind, FinalBlock, Permission};
+use coreguard_ledger::{Entry, EventKind, FinalBlock};
 use coreguard_network::MessageContext;
 use coreguard_node::LedgerProbe;
 use coreguard_protocol::{
@@ -28,7 +28,7 @@ use parking_lot::Mutex;
 use super::{fault_state::FaultState, shared_index::SharedIndex};
 use crate::{
     checker::get_package_prefix,
-    history::{HistoryReader, ValidatorEvent, ValidatorRecord},
+    history::{BlockShape, HistoryReader, ValidatorEvent, ValidatorRecord},
     tickets::TicketEvent,
     timebase::get_timestamp,
 };
@@ -70,9 +70,17 @@ impl LedgerProbe for Recorder {
 
     fn observe_block(&self, FinalBlock { block, events, .. }: &FinalBlock) {
         let certified = events.iter().filter(|event| event.kind == EventKind::Certified);
+        let (header, body) = (&block.block.header, &block.block.body);
+        let shape = BlockShape {
+            age_ms: (get_timestamp() / 1_000).saturating_sub(header.time_ms),
+            entry_count: body.entries.len() as u32,
+            certified_count: certified.clone().count() as u32,
+            statements_len: body.statements.encoded_size() as u32,
+        };
         self.append(ValidatorEvent::BlockFinal {
-            height: block.block.header.height,
-            hash: block.block.header.compute_hash(),
+            height: header.height,
+            hash: header.compute_hash(),
+            shape,
             round: block.certificate.ballot.round,
             certified: certified
                 .map(|event| get_package_prefix(&event.entry.package_hash))
@@ -82,7 +90,7 @@ impl LedgerProbe for Recorder {
 
     fn observe_shard(&self, _: Entry) {}
 
-    fn observe_assurance(&self, _: Entry, _: Permission) {}
+    fn observe_assurance(&self, _: Entry) {}
 }
 
 impl Recorder {
@@ -193,7 +201,7 @@ impl Recorder {
                 }
                 _ => {}
             },
-            (kind::SUBMIT_AND_WATCH | kind::WATCH_PACKAGE, false, _) => {
+            (kind::SUBMIT_AND_WATCH | kind::SUBMIT_DIRECT | kind::WATCH_PACKAGE, false, _) => {
                 if let Some(Status::Guaranteed(guarantee)) = decode(message) {
                     self.record_guarantee(*guarantee);
                 }

@@ -2,6 +2,8 @@
 //!
 //! Unlike a fault, a defect is absent from the plan, so the checker takes the node for honest.
 
+use std::collections::HashSet;
+
 use bytes::Bytes;
 use coreguard_network::MessageContext;
 use coreguard_protocol::{
@@ -10,12 +12,13 @@ use coreguard_protocol::{
     get_guarantee_message,
     messages::{GroupUpdate, ReportSignature, Status, kind},
 };
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 /// A defect of every validator of a run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Sabotage {
-    /// Signs a second report of each package for its co-guarantors.
+    /// Signs a second report of each package for one of its co-guarantors.
     SignsTwice,
     /// Does not sync the files that hold shards.
     AssuresBeforeFsync,
@@ -40,6 +43,8 @@ pub(super) fn sign_other_report(key: &SigningKey, signed: ReportSignature) -> Re
 pub(super) struct Forger {
     pub sabotage: Sabotage,
     pub key: SigningKey,
+    /// The reports whose true signature has left.
+    pub signed_reports: Mutex<HashSet<WorkReportHash>>,
 }
 
 impl Forger {
@@ -48,11 +53,14 @@ impl Forger {
         match (self.sabotage, context.kind, context.is_initiator) {
             (Sabotage::SignsTwice, kind::UPDATE_GROUP, true) => {
                 let GroupUpdate::Signed(signed) = codec::decode(message).ok()? else { return None };
+                if self.signed_reports.lock().insert(signed.report_hash) {
+                    return None;
+                }
                 Some(codec::encode(&GroupUpdate::Signed(sign_other_report(&self.key, signed))))
             }
             (
                 Sabotage::ReportsOneSignature,
-                kind::SUBMIT_AND_WATCH | kind::WATCH_PACKAGE,
+                kind::SUBMIT_AND_WATCH | kind::SUBMIT_DIRECT | kind::WATCH_PACKAGE,
                 false,
             ) => {
                 let Status::Guaranteed(mut guarantee) = codec::decode(message).ok()? else {
@@ -61,8 +69,9 @@ impl Forger {
                 guarantee.signatures.truncate(1);
                 Some(codec::encode(&Status::Guaranteed(guarantee)))
             }
-            (Sabotage::RefusesGuaranteed, kind::SUBMIT_AND_WATCH, false) => {
-                let (Status::Guaranteed(_) | Status::Available(_)) = codec::decode(message).ok()?
+            (Sabotage::RefusesGuaranteed, kind::SUBMIT_AND_WATCH | kind::SUBMIT_DIRECT, false) => {
+                let (Status::Guaranteed(_) | Status::Available(_) | Status::Assured(_)) =
+                    codec::decode(message).ok()?
                 else {
                     return None;
                 };

@@ -90,13 +90,13 @@ pub(super) struct FaultyDisk<T> {
 }
 
 impl<T> FaultyDisk<T> {
-    fn begin_flush(&self) {
-        self.meter.count_flush();
+    fn run_flush(&self, flush: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
         if self.faults.is_active(FaultKind::PowerLoss) {
             loop {
                 thread::park();
             }
         }
+        self.meter.measure_flush(flush)
     }
 
     fn check_space(&self) -> io::Result<()> {
@@ -133,8 +133,7 @@ impl FileSystem for FaultyDisk<Arc<dyn FileSystem>> {
     }
 
     fn sync_directory(&self, directory: &Path) -> io::Result<()> {
-        self.begin_flush();
-        self.inner.sync_directory(directory)
+        self.run_flush(|| self.inner.sync_directory(directory))
     }
 
     fn get_file_id(&self, path: &Path) -> io::Result<FileId> {
@@ -177,8 +176,8 @@ impl File for FaultyDisk<Arc<dyn File>> {
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.begin_flush();
-        if self.sabotage == Some(Sabotage::AssuresBeforeFsync) { Ok(()) } else { self.inner.sync() }
+        let is_skipped = self.sabotage == Some(Sabotage::AssuresBeforeFsync);
+        self.run_flush(|| if is_skipped { Ok(()) } else { self.inner.sync() })
     }
 
     fn prefetch_range(&self, range: Range<u64>) {

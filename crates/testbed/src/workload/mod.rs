@@ -7,6 +7,7 @@
 mod builder;
 mod chain;
 mod content;
+mod finality;
 mod imports;
 mod plan;
 mod program;
@@ -25,7 +26,7 @@ use std::{
 };
 
 use coreguard_client::{Client, ClientConfig, LOOPBACK_MBIT};
-use coreguard_network::quinn::AsyncUdpSocket;
+use coreguard_network::{bind_wildcard_socket, quinn::AsyncUdpSocket};
 use coreguard_protocol::{Seed, Slot, VerifiedGuarantee};
 use coreguard_recovery::{Recovery, RecoveryConfig};
 use coreguard_runtime::SystemClock;
@@ -35,6 +36,7 @@ use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
 use self::{
     builder::Builder,
+    finality::FinalityLog,
     imports::{Catalog, UnreadShare},
     plan::{PlannedRead, plan_packages, plan_reads},
     reader::{AvailablePackage, Reader},
@@ -162,6 +164,17 @@ impl Workload {
             let follower = Follower::new(context.clone(), create_reader_client()?, exporters);
             context.spawn_background(follower.run());
         }
+        let mut finality_log = None;
+        if context.scenario.expect.iter().any(|expectation| expectation.final_p99_ms.is_some()) {
+            let log = finality_log.insert(Arc::new(FinalityLog::default()));
+            context.spawn_background(log.clone().follow_ledger(create_reader_client()?));
+        }
+        for index in 0..context.scenario.followers {
+            // The indices differ from those of the builders and readers.
+            let client =
+                context.create_client(bind_wildcard_socket(0)?, u32::MAX as usize - index)?;
+            context.spawn_background(finality::follow_core(context.clone(), client, index));
+        }
         // The host of a package's builder reads it, because only that host can derive its bytes.
         let reads: Vec<_> =
             reads.into_iter().filter(|read| layout.is_local_rollup(read.rollup)).collect();
@@ -180,11 +193,17 @@ impl Workload {
         for chain in chains {
             traces.extend(chain?);
         }
+        let get_records = || Vec::from_iter(traces.iter().map(|trace| trace.get_record()));
+        if let Some(log) = &finality_log {
+            log.wait_for_packages(&context, &get_records()).await;
+        }
         context.ended.cancel();
         context.background_tasks.close();
         context.background_tasks.wait().await;
+        let mut packages = get_records();
+        finality_log.inspect(|log| log.set_followed_times(&context, &mut packages));
         Ok(ClientHistory {
-            packages: traces.iter().map(|trace| trace.get_record()).collect(),
+            packages,
             reads: reads.into_iter().flatten().collect(),
             counters: context.counters.lock().clone(),
         })

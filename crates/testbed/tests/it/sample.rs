@@ -82,8 +82,8 @@ fn sample_exchanges_segment_shards_with_stand_ins() -> anyhow::Result<()> {
 }
 
 #[test]
-fn sample_relays_small_shards() -> anyhow::Result<()> {
-    // 300 validators are the fewest that use relays. With this seed, a real one relays for a row.
+fn sample_of_a_large_network_pushes_small_shards_directly() -> anyhow::Result<()> {
+    // 300 validators on one address would use relays, whose streams stand-ins refuse.
     let scenario = (SCENARIO.replace("validators = 24", "validators = 300"))
         .replace("count = 8", "count = 100")
         .replace("slot_ms = 1000", "slot_ms = 2000")
@@ -92,10 +92,8 @@ fn sample_relays_small_shards() -> anyhow::Result<()> {
     let (exit_code, text, report) = run_sample(&scenario, "4")?;
     assert_eq!(exit_code, Some(0), "{text}");
     assert_eq!(report["classes"][0]["available_count"], 4 * 6, "{text}");
-    for name in ["rows_relayed", "rows_assured", "batches_received", "pushes_assured"] {
-        let count = report["counters"][format!("stand_ins.{name}")].as_u64();
-        assert!(count > Some(0), "{name} is zero: {text}");
-    }
+    let push_count = report["counters"]["stand_ins.pushes_received"].as_u64();
+    assert!(push_count >= Some(4 * 6 * (300 - 12)), "{text}");
     Ok(())
 }
 

@@ -1,20 +1,17 @@
 //! Finds a core whose group can sign: at the start, before each rotation, and after a stall.
 
-use std::time::Duration;
+use std::collections::BTreeSet;
 
-use coreguard_protocol::{CoreIndex, Public};
+use coreguard_protocol::{ChainView, CoreIndex, Public, Slot};
 use coreguard_runtime::Clock;
-use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 
 use crate::{
     Client, Error, SubmitOptions,
-    submit::{fallback::CoreSelector, observer::Observer},
+    submit::{
+        fallback::CoreSelector, guarantors::PROBE_INTERVAL, monitor::GroupState, observer::Observer,
+    },
 };
-
-/// The next groups are probed this long before the rotation. That covers a handshake and the probe's
-/// timeout, and leaves little time for a failure that the probe misses.
-const ROTATION_LEAD_TIME: Duration = Duration::from_millis(1_500);
 
 /// The cores that authorize one builder.
 #[derive(Clone)]
@@ -28,7 +25,7 @@ pub(super) struct Cores {
 
 /// The state of the groups at the start of a rotation.
 pub(super) struct Rotation {
-    /// The home core if its group can sign, or else a random other one whose group can.
+    /// The home core if its group can sign, or else the first other one whose group can.
     pub core: Option<CoreIndex>,
     pub blocked_cores: Vec<CoreIndex>,
 }
@@ -42,6 +39,7 @@ impl Cores {
     ) -> Result<Self, Error> {
         let cores = [&[home_core], fallback_cores].concat();
         cores.iter().try_for_each(|&core| client.check_core(core))?;
+        client.monitor_cores(&cores);
         Ok(Self { client: client.clone(), builder, cores, start_time: Instant::now() })
     }
 
@@ -70,30 +68,70 @@ impl Cores {
         selector.select_replacement(blocked_core, &cores).await
     }
 
-    /// Connects to the current groups of all cores.
-    pub async fn prepare_groups(self) {
-        let slot = self.client.get_current_slot();
-        join_all(self.cores.iter().map(|&core| self.client.prepare_group(core, slot))).await;
+    /// Waits until the monitor finds the group of `core` blocked, and returns a core that can sign.
+    pub async fn wait_for_replacement(&self, core: CoreIndex) -> CoreIndex {
+        let Self { client, builder, cores, .. } = self;
+        loop {
+            let next_probe = client.watch_next_probe();
+            if let Some(other) =
+                client.find_replacement(*builder, core, cores, client.get_arrival_slot())
+            {
+                return other;
+            }
+            next_probe.await;
+        }
     }
 
-    /// Probes the groups of the next rotation, and returns when it starts.
-    pub async fn wait_for_rotation(mut self) -> Rotation {
-        let (client, parameters) = (&self.client, self.client.parameters());
-        let slot = parameters.get_rotation(client.get_current_slot()).end;
-        let probe_time = parameters.get_slot_start(slot).saturating_sub(ROTATION_LEAD_TIME);
-        tokio::select! {
-            biased;
-            // The clock may be set meanwhile.
-            () = client.wait_for_slot(slot) => {}
-            () = sleep(probe_time.saturating_sub(client.clock.now())) => {}
-        }
-        client.shuffle(&mut self.cores[1..]);
-        let probe = async |&core| (core, client.prepare_group(core, slot).await);
-        let groups = join_all(self.cores.iter().map(probe)).await;
-        client.wait_for_slot(slot).await;
-        let list_cores = |can_sign| {
-            groups.iter().filter(move |group| group.1 == can_sign).map(|&(core, _)| core)
+    /// If `core` has only a pair, so that its slower member delays every package, returns another that
+    /// can sign and is not among `excluded_cores`. One with all three members is preferred.
+    pub fn find_faster_core(
+        &self,
+        core: CoreIndex,
+        excluded_cores: &BTreeSet<CoreIndex>,
+    ) -> Option<CoreIndex> {
+        let (client, slot) = (&self.client, self.client.get_arrival_slot());
+        let is_pair = |core| {
+            let Some(epoch) = client.schedule.get_epoch_at(slot) else { return false };
+            let mut members = epoch.get_guarantors(core, slot).into_iter().flatten();
+            members.any(|index| {
+                client
+                    .endpoint
+                    .get_peer_state(&epoch.get_validator(index).to_peer().id)
+                    .is_unreachable
+            })
         };
-        Rotation { core: list_cores(true).next(), blocked_cores: list_cores(false).collect() }
+        (self.cores.iter().copied())
+            .filter(|other| {
+                *other != core && !excluded_cores.contains(other) && self.can_sign(*other, slot)
+            })
+            .min_by_key(|&other| is_pair(other))
+            .filter(|_| is_pair(core))
+    }
+
+    fn can_sign(&self, core: CoreIndex, slot: Slot) -> bool {
+        matches!(self.client.get_group_state(core, slot), Some(GroupState::Signing { .. }))
+            && (core == self.cores[0] || self.client.may_authorize(core, self.builder, slot))
+    }
+
+    /// Keeps the cores monitored, and returns once a new package would reach the next rotation's groups.
+    pub async fn wait_for_rotation(self) -> Rotation {
+        let Self { client, cores, .. } = &self;
+        let slot = client.parameters().get_rotation(client.get_arrival_slot()).end;
+        while client.get_arrival_slot() < slot {
+            client.monitor_cores(cores);
+            let time = client.parameters().get_slot_start(slot).saturating_sub(client.clock.now());
+            // The clock may be set meanwhile. Without the next record, the delay does not count.
+            let early_time =
+                time.checked_sub(client.get_arrival_delay()).filter(|time| !time.is_zero());
+            sleep(early_time.unwrap_or(time).min(PROBE_INTERVAL)).await;
+        }
+        Rotation {
+            core: cores.iter().copied().find(|&core| self.can_sign(core, slot)),
+            blocked_cores: cores
+                .iter()
+                .copied()
+                .filter(|&core| client.is_group_blocked(core, slot))
+                .collect(),
+        }
     }
 }

@@ -5,6 +5,7 @@ use std::{
     mem::{replace, take},
     pin::pin,
     sync::Arc,
+    time::Duration,
 };
 
 use coreguard_protocol::{CoreIndex, RootIdentifier, Slot, VerifiedReceipt, WorkPackageHash};
@@ -22,6 +23,7 @@ use super::{
     ChainError, Shared,
     cores::{Cores, Rotation},
     journal::ChainEntry,
+    latency::LatencyHistory,
     package::{Computation, Event, PackageTask, Stall},
     pipeline::{Action, Outcome, Pipeline},
 };
@@ -39,6 +41,8 @@ pub(super) struct Block {
 }
 
 struct IssuedPackage {
+    core: CoreIndex,
+    issue_time: Instant,
     computation: Computation,
     abort_handle: AbortHandle,
     is_paused: watch::Sender<bool>,
@@ -59,8 +63,9 @@ pub(super) struct Driver {
     submissions: FuturesUnordered<BoxFuture<'static, Result<PackageEnd, Aborted>>>,
     /// At most one search for another core, with the stall that started it.
     replacements: FuturesUnordered<BoxFuture<'static, (Stall, Option<CoreIndex>)>>,
-    /// The cores that have refused a package in this rotation.
-    refused_cores: BTreeSet<CoreIndex>,
+    /// The cores that have refused a package in this rotation, or were left for being slow.
+    avoided_cores: BTreeSet<CoreIndex>,
+    latencies: LatencyHistory,
     event_sender: mpsc::UnboundedSender<Event>,
     event_receiver: mpsc::UnboundedReceiver<Event>,
 }
@@ -76,7 +81,8 @@ impl Driver {
             confirmed_packages: Packages::new(),
             submissions: FuturesUnordered::new(),
             replacements: FuturesUnordered::new(),
-            refused_cores: BTreeSet::new(),
+            avoided_cores: BTreeSet::new(),
+            latencies: LatencyHistory::default(),
             event_sender,
             event_receiver,
         }
@@ -84,7 +90,6 @@ impl Driver {
 
     /// Runs until the chain fails.
     pub async fn run(mut self, mut blocks: mpsc::UnboundedReceiver<Block>) {
-        let mut preparation = pin!(self.cores.clone().prepare_groups().fuse());
         let mut rotation = pin!(self.cores.clone().wait_for_rotation());
         let error = loop {
             if let Err(error) = self.perform_actions() {
@@ -100,7 +105,12 @@ impl Driver {
                     self.handle_rotation(started);
                     rotation.set(self.cores.clone().wait_for_rotation());
                 }
-                () = &mut preparation => {}
+                core = self.cores.wait_for_replacement(self.pipeline.core()) => {
+                    self.replacements.clear();
+                    let blocked_core = self.pipeline.core();
+                    self.leave_core(blocked_core, core, None);
+                    self.pipeline.handle_outage(blocked_core);
+                }
                 Some(block) = blocks.recv() => self.add_block(block),
             }
         };
@@ -170,8 +180,14 @@ impl Driver {
         let (submission, abort_handle) =
             abortable(submission.map(move |result| (block_index, package_hash, result)));
         self.submissions.push(submission.boxed());
-        let issued =
-            IssuedPackage { computation, abort_handle, is_paused: pause_sender, result: None };
+        let issued = IssuedPackage {
+            core,
+            issue_time: Instant::now(),
+            computation,
+            abort_handle,
+            is_paused: pause_sender,
+            result: None,
+        };
         self.blocks[position].1.insert(package_hash, issued);
         self.pipeline.add_package(block_index, package_hash, core, link);
     }
@@ -204,6 +220,21 @@ impl Driver {
         {
             package.result = result.transpose();
             self.pipeline.handle_outcome(block_index, hash, outcome);
+            let (core, latency) = (package.core, package.issue_time.elapsed());
+            if matches!(outcome, Outcome::Certified(_)) && core == self.pipeline.core() {
+                self.handle_latency(core, latency);
+            }
+        }
+    }
+
+    /// The packages in flight stay on a slow core, so leaving it issues no duplicate.
+    fn handle_latency(&mut self, core: CoreIndex, latency: Duration) {
+        if self.latencies.add_latency(latency)
+            && let Some(other) = self.cores.find_faster_core(core, &self.avoided_cores)
+        {
+            tracing::info!(from = core, to = other, ?latency, "a chain leaves a slow core");
+            self.avoided_cores.insert(core);
+            self.pipeline.set_core(other);
         }
     }
 
@@ -224,27 +255,37 @@ impl Driver {
         {
             return;
         }
-        self.refused_cores.extend(stall.is_refused.then_some(stall.core));
+        self.avoided_cores.extend(stall.is_refused.then_some(stall.core));
         if stall.core != self.pipeline.core() {
             self.pipeline.handle_stall(stall.core, Some(stall.hash));
         } else if self.replacements.is_empty() {
             // If all cores refuse, the whole network is busy, and further moves would add to its load.
-            let refused_cores = self.refused_cores.iter().copied().filter(|_| stall.is_refused);
-            let search = self.cores.clone().select_replacement(stall.core, refused_cores.collect());
+            let avoided_cores = self.avoided_cores.iter().copied().filter(|_| stall.is_refused);
+            let search = self.cores.clone().select_replacement(stall.core, avoided_cores.collect());
             self.replacements.push(search.map(move |core| (stall, core)).boxed());
         }
     }
 
     fn handle_replacement(&mut self, stall: Stall, core: Option<CoreIndex>) {
         if let Some(core) = core {
-            tracing::info!(from = stall.core, to = core, "a chain moves to another core");
-            self.pipeline.set_core(core);
-            self.pipeline.handle_stall(stall.core, Some(stall.hash));
+            self.leave_core(stall.core, core, Some(stall.hash));
         }
     }
 
+    fn leave_core(
+        &mut self,
+        from: CoreIndex,
+        to: CoreIndex,
+        stalled_hash: Option<WorkPackageHash>,
+    ) {
+        tracing::info!(from, to, "a chain moves to another core");
+        self.pipeline.set_core(to);
+        self.pipeline.handle_stall(from, stalled_hash);
+    }
+
     fn handle_rotation(&mut self, Rotation { core, blocked_cores }: Rotation) {
-        self.refused_cores.clear();
+        self.avoided_cores.clear();
+        self.pipeline.handle_rotation();
         let Some(core) = core else { return };
         self.replacements.clear();
         self.pipeline.set_core(core);
@@ -279,7 +320,7 @@ impl Driver {
             (&*self.shared, self.pipeline.oldest_index());
         self.submissions.clear();
         if let Some(journal) = journal.as_ref().filter(|_| error.is_final())
-            && let Err(error) = journal.truncate(index).await
+            && let Err(error) = journal.remove_rejected(index).await
         {
             tracing::warn!(%error, "cannot remove a rejected block from the journal");
         }

@@ -1,7 +1,7 @@
 //! The file that lets a chain resume after a crash.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     io,
     path::{Path, PathBuf},
     sync::Arc,
@@ -108,9 +108,25 @@ impl ChainJournal {
         .await
     }
 
-    /// Forgets the blocks from `block_index` on, so that others may take their indices.
-    pub(super) async fn truncate(&self, block_index: u64) -> Result<(), JournalError> {
-        self.update_file(move |file| file.retain(|entry| entry.block_index < block_index)).await
+    /// Forgets the rejected block `block_index`, and each package that descends from it by hash. Any
+    /// other package of a later block may be certified, so its entry still guards against a fork.
+    pub(super) async fn remove_rejected(&self, block_index: u64) -> Result<(), JournalError> {
+        self.update_file(move |file| {
+            let mut entries = file.entries().to_vec();
+            entries.sort_by_key(|entry| entry.block_index);
+            let mut rejected = BTreeSet::new();
+            for ChainEntry { block_index: index, link, package } in entries {
+                let is_descendant = matches!(link, Some(RootIdentifier::Indirect(hash))
+                    if rejected.contains(&(index.wrapping_sub(1), hash)));
+                if index == block_index || is_descendant {
+                    rejected.insert((index, package.package_hash));
+                }
+            }
+            file.retain(|entry| {
+                !rejected.contains(&(entry.block_index, entry.package.package_hash))
+            })
+        })
+        .await
     }
 
     /// Unlocks the file, after any write that is in progress.
@@ -154,7 +170,7 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn compaction_and_truncation_keep_the_other_entries_and_the_lock() {
+    async fn compaction_and_rejection_keep_the_other_entries_and_the_lock() {
         let directory = tempfile::tempdir().unwrap();
         let journal = ChainJournal::open(directory.path().join("journal")).unwrap();
         let kept_indices = [1, 2, 3].map(|offset| RETAINED_BLOCK_COUNT + offset);
@@ -167,10 +183,39 @@ mod tests {
         let journal = reopen_journal(journal).await;
         let expected = kept_indices.into_iter().chain([last_index]).map(build_entry);
         assert!(journal.read_entries().await.values().flatten().copied().eq(expected));
-        journal.truncate(kept_indices[1]).await.unwrap();
+        for index in [kept_indices[1], kept_indices[2], last_index] {
+            journal.remove_rejected(index).await.unwrap();
+        }
         // A submitter that starts with a clone sees the changes of an earlier one.
         assert!(journal.clone().read_entries().await.keys().eq(&kept_indices[..1]));
         assert!(reopen_journal(journal).await.read_entries().await.keys().eq(&kept_indices[..1]));
+    }
+
+    #[tokio::test]
+    async fn rejection_keeps_the_later_packages_that_may_be_certified() {
+        let directory = tempfile::tempdir().unwrap();
+        let journal = ChainJournal::open(directory.path().join("journal")).unwrap();
+        let name_hash = |id| Some(RootIdentifier::Indirect([id; 32].into()));
+        let name_root = Some(RootIdentifier::Direct([1; 32].into()));
+        // The tens digit of a package's ID is its block index.
+        let links = [
+            (10, None),
+            (20, name_hash(10)),
+            (30, name_hash(20)),
+            (21, name_root),
+            (31, name_hash(21)),
+            (40, None),
+        ];
+        for (id, link) in links {
+            let package = JournalEntry { core: 0, anchor_slot: 0, package_hash: [id; 32].into() };
+            journal
+                .append(ChainEntry { block_index: (id / 10).into(), link, package })
+                .await
+                .unwrap();
+        }
+        journal.remove_rejected(1).await.unwrap();
+        let entries = journal.read_entries().await.into_values().flatten();
+        assert!(entries.map(|entry| entry.package.package_hash.0[0]).eq([21, 31, 40]));
     }
 
     #[tokio::test]

@@ -6,11 +6,13 @@
 //! | `driver` | Performs those decisions, and feeds the results back |
 //! | `package` | Takes one package to its receipt, and checks its report |
 //! | `cores` | Finds a core whose group can sign |
+//! | `latency` | Notices that a core has become slow |
 //! | `journal` | Records each package before it is sent |
 
 mod cores;
 mod driver;
 mod journal;
+mod latency;
 mod package;
 mod pipeline;
 
@@ -204,13 +206,19 @@ impl ChainSubmitter {
             });
         }
         let recorded = self.recorded.get(&index).cloned().unwrap_or_default();
-        let is_of_work = |ChainEntry { package, link, .. }: &ChainEntry| {
-            let signed = self.shared.sign_block(&work, package.core, package.anchor_slot, *link);
-            signed.hash() == package.package_hash
+        let has_recorded_packages = |work: &Work| {
+            recorded.iter().all(|ChainEntry { package, link, .. }| {
+                let signed = self.shared.sign_block(work, package.core, package.anchor_slot, *link);
+                signed.hash() == package.package_hash
+            })
         };
-        if !recorded.iter().all(is_of_work) {
-            return Err(ChainError::OtherBlock(index));
-        }
+        let client = &self.shared.client;
+        let work = if recorded.is_empty() {
+            client.select_layout(&work).await
+        } else {
+            (work.find_layout(client.network(), has_recorded_packages))
+                .ok_or(ChainError::OtherBlock(index))?
+        };
         (self.next_index, self.parent_export_count) = (index.wrapping_add(1), work.export_count());
         let (confirmation, receipt) = oneshot::channel();
         let block =

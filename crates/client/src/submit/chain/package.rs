@@ -1,6 +1,13 @@
 //! Takes one package of a chain to its receipt. This is the chain's only use of the transport.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    collections::BTreeSet,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use coreguard_coding::Exports;
 use coreguard_protocol::{
@@ -10,6 +17,7 @@ use futures::{
     FutureExt,
     future::{self, BoxFuture},
 };
+use parking_lot::Mutex;
 use tokio::{
     sync::{mpsc, watch},
     time::{Instant, sleep},
@@ -17,8 +25,7 @@ use tokio::{
 
 use super::{Shared, journal::ChainEntry};
 use crate::{
-    AttemptError, Cause, EventKind, ReportCheck, SignedPackage, SubmitError, SubmitEvent,
-    SubmitOptions,
+    Cause, EventKind, ReportCheck, SignedPackage, SubmitError, SubmitEvent, SubmitOptions,
     submit::{
         failover::Phase, guarantors::PROBE_INTERVAL, observer::Observer, report_check::Expected,
         submission::Submission,
@@ -113,10 +120,24 @@ impl PackageTask {
     fn intercept_events(&self, options: SubmitOptions) -> SubmitOptions {
         let (events, hash) = (self.events.clone(), self.entry.package.package_hash);
         let callback = options.on_event.clone();
+        let (working, is_refused) = (Mutex::new(BTreeSet::new()), AtomicBool::new(false));
         let on_event = move |event: SubmitEvent<'_>| {
             let _ = match &event.kind {
-                EventKind::Progress(_) => events.send(Event::Admitted(hash)),
-                EventKind::Failed(AttemptError::Refused(_)) => events.send(Event::Refused(hash)),
+                EventKind::Progress(_) => {
+                    working.lock().insert(event.validator);
+                    is_refused.store(false, Relaxed);
+                    events.send(Event::Admitted(hash))
+                }
+                // A guarantor that is still working shares the package with one that refuses it.
+                EventKind::Failed(error) => {
+                    let mut working = working.lock();
+                    working.remove(&event.validator);
+                    is_refused.fetch_or(error.get_refusal().is_some(), Relaxed);
+                    match working.is_empty() && is_refused.load(Relaxed) {
+                        true => events.send(Event::Refused(hash)),
+                        false => Ok(()),
+                    }
+                }
                 EventKind::Guaranteed(guarantee) => {
                     events.send(Event::Guaranteed(hash, guarantee.segments_root()))
                 }

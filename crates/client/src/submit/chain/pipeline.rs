@@ -4,6 +4,9 @@
 //! its segments root as soon as that is known, which holds for every package of the parent. Before that
 //! it names the hash of the current package, and the child is issued again if another replaces that.
 //!
+//! Another group than the parent's needs the parent's guarantee. The child waits for that and brings it
+//! along, which is faster than that group's lookup.
+//!
 //! Only current packages are sent, and none behind a refused one: it could only wait for that ancestor,
 //! and would compete with it for the guarantors' capacity.
 
@@ -53,6 +56,7 @@ pub(super) struct Pipeline {
     confirmed: Option<Parent>,
     /// Where new packages go.
     core: CoreIndex,
+    rotation_count: u64,
 }
 
 #[derive(Debug)]
@@ -66,6 +70,8 @@ struct Block {
 struct Package {
     hash: WorkPackageHash,
     core: CoreIndex,
+    /// The pipeline's `rotation_count` when it was issued.
+    rotation_index: u64,
     link: Option<RootIdentifier>,
     root: Option<SegmentTreeRoot>,
     is_guaranteed: bool,
@@ -80,7 +86,13 @@ struct Package {
 
 impl Pipeline {
     pub fn new(first_index: u64, parent: Option<Parent>, core: CoreIndex) -> Self {
-        Self { oldest_index: first_index, blocks: VecDeque::new(), confirmed: parent, core }
+        Self {
+            oldest_index: first_index,
+            blocks: VecDeque::new(),
+            confirmed: parent,
+            core,
+            rotation_count: 0,
+        }
     }
 
     /// Returns the index of the oldest block that is not confirmed.
@@ -103,6 +115,11 @@ impl Pipeline {
         self.core = core;
     }
 
+    /// Notes that new packages go to the next groups.
+    pub fn handle_rotation(&mut self) {
+        self.rotation_count += 1;
+    }
+
     /// Appends a block, and returns its index.
     pub fn add_block(&mut self, imports_parent: bool) -> u64 {
         self.blocks.push_back(Block { imports_parent, packages: Vec::new() });
@@ -117,13 +134,15 @@ impl Pipeline {
         core: CoreIndex,
         link: Option<RootIdentifier>,
     ) {
-        let has_confirmed_ancestors = block_index == self.oldest_index;
+        let (has_confirmed_ancestors, rotation_index) =
+            (block_index == self.oldest_index, self.rotation_count);
         let packages = self.get_packages(block_index);
         let is_refused = packages.last().is_some_and(|package| package.is_refused);
         packages.retain(|package| package.hash != hash);
         packages.push(Package {
             hash,
             core,
+            rotation_index,
             link,
             root: None,
             is_guaranteed: false,
@@ -174,6 +193,13 @@ impl Pipeline {
         }
     }
 
+    /// Marks all packages of `core` as stalled. Its group has been silent for so long that a surviving
+    /// signer would have finished a guaranteed one.
+    pub fn handle_outage(&mut self, core: CoreIndex) {
+        let packages = self.blocks.iter_mut().flat_map(|block| &mut block.packages);
+        packages.for_each(|package| package.is_stalled |= package.core == core);
+    }
+
     /// Returns the next action. Call it until it returns `None` or `Fail`, after each input.
     pub fn poll_action(&mut self) -> Option<Action> {
         let oldest = self.blocks.front()?;
@@ -203,10 +229,21 @@ impl Pipeline {
         let block = &self.blocks[position];
         // A block that the guarantors gave up on is tried again once no ancestor can be the cause.
         let is_waiting = position > 0 && block.find_outcome(Outcome::Refused).is_some()
-            || block.find_outcome(Outcome::Failed).is_some();
+            || block.find_outcome(Outcome::Failed).is_some()
+            || block.imports_parent && self.is_parent_out_of_reach(position);
         let link = parent.filter(|_| block.imports_parent).map(Parent::to_link);
         let block_index = self.get_index(position);
         (!is_waiting).then_some(Action::Issue { block_index, core: self.core, link })
+    }
+
+    /// Returns whether the block before `position` is with another group, and has no guarantee yet.
+    fn is_parent_out_of_reach(&self, position: usize) -> bool {
+        let parent =
+            position.checked_sub(1).and_then(|index| self.iterate_unblocked().nth(index)?.1);
+        parent.is_some_and(|parent| {
+            !parent.is_guaranteed
+                && (parent.core, parent.rotation_index) != (self.core, self.rotation_count)
+        })
     }
 
     /// Iterates over the parent and the current package of each block, up to and including the first

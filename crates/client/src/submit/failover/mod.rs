@@ -1,8 +1,11 @@
 //! Decides which guarantors a package is sent to, and when. No I/O: time is an input.
 //!
-//! One attempt is healthy at a time. An attempt that becomes late keeps running, because it may
-//! still finish first, and the next guarantor is started beside it. `journal/failover.md` has the
-//! reasons for the rules and constants.
+//! The first attempts may go to all members of a group at once. Otherwise, and for any retry, one
+//! attempt is healthy at a time. An attempt that becomes late keeps running, because it may still finish
+//! first, and the next guarantor is started beside it. `journal/failover.md` has the reasons for the
+//! rules and constants.
+
+mod attempt_state;
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -16,6 +19,7 @@ use coreguard_protocol::{
 use coreguard_runtime::Backoff;
 use tokio::time::Instant;
 
+use self::attempt_state::{Attempt, Timeouts};
 use super::{AttemptError, Lateness, guarantors::SIGNER_COUNT};
 
 /// Three missed progress messages. The round-trip time is added.
@@ -24,9 +28,6 @@ pub(super) const SILENCE_TIMEOUT: Duration = Duration::from_millis(750);
 const FIRST_STATUS_TIMEOUT: Duration = Duration::from_millis(300);
 /// Round trips to the nearest other guarantor: a handshake, the request and one retransmission.
 const FIRST_STATUS_ROUND_TRIPS: u32 = 3;
-/// An upload's rate is judged only after this time, and the round trips in which a window grows.
-const MIN_UPLOAD_SAMPLE_TIME: Duration = Duration::from_millis(450);
-const SLOW_START_ROUND_TRIPS: u32 = 10;
 const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(100), Duration::from_secs(2));
 /// One guarantor may lie, and two refusals leave no pair that could sign.
 const DECISIVE_REFUSAL_COUNT: usize = 2;
@@ -34,14 +35,30 @@ const DECISIVE_REFUSAL_COUNT: usize = 2;
 /// What the driver must do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Action {
-    /// Send the package to this guarantor.
+    /// Send the package to this guarantor, as the lead.
     Start(Public),
+    /// Send this guarantor its own copy of the package.
+    StartDirect(Public),
+    /// Send this guarantor the half of the package with this index, or only its header.
+    StartSplit(Public, Option<usize>),
+    /// End the attempt without blame, because another part of its split upload has failed.
+    Abort(Public),
     /// Report that the attempt is late.
     ReportLate(Public, Lateness),
     /// End the attempt, whose upload is too slow to be worth its bandwidth.
     Cancel(Public),
     /// End all attempts: the guarantors would refuse these bytes again.
     Stop(Refusal),
+}
+
+/// How a package is first sent to a group. Every retry goes to a lead.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum UploadPlan {
+    Lead,
+    /// Each member gets all of it.
+    Copies,
+    /// The first two members get half each.
+    Halves,
 }
 
 /// What the attempts of a package amount to.
@@ -52,18 +69,6 @@ pub(super) enum Phase {
     /// The current group has refused, and no attempt is making progress.
     Refused,
     Waiting,
-}
-
-/// When an attempt is late, besides after [`SILENCE_TIMEOUT`].
-#[derive(Clone, Copy)]
-struct Timeouts {
-    /// Without an advance.
-    stage: Duration,
-    /// In the guarantor's queue.
-    queue: Duration,
-    /// From the start of `Refining` or `Scattering`, since a faulty guarantor can claim to advance.
-    advancing_stage: Option<Duration>,
-    first_status: Option<Instant>,
 }
 
 /// The failover state of one package. A guarantor has at most one attempt at a time.
@@ -83,27 +88,15 @@ pub(super) struct Failover {
     first_status_deadline: Option<Instant>,
     is_first_attempt_unanswered: bool,
     is_paused: bool,
+    /// The plan for the next attempts.
+    upload_plan: UploadPlan,
+    /// The members of a split upload, until two have all extrinsics or one has failed.
+    split_keys: Vec<Public>,
     /// Whether some guarantor has claimed to have all extrinsics.
     is_uploaded: bool,
     is_guaranteed: bool,
     /// Whether the signing window has ended, by the local clock or by two guarantors' clocks.
     is_window_closed: bool,
-}
-
-#[derive(Debug)]
-struct Attempt {
-    start_time: Instant,
-    round_trip_time: Duration,
-    last_message_time: Instant,
-    last_advance_time: Instant,
-    stage_start_time: Instant,
-    progress: Progress,
-    /// Whether both the furthest stage and the last reported one are `Refining`.
-    is_refining: bool,
-    /// When its guarantor can no longer sign. Present once the next group has taken over.
-    release_deadline: Option<Instant>,
-    is_late: bool,
-    is_verifying: bool,
 }
 
 /// How a guarantor's earlier attempts ended.
@@ -134,6 +127,8 @@ impl Failover {
             first_status_deadline: None,
             is_first_attempt_unanswered: true,
             is_paused: false,
+            upload_plan: UploadPlan::Lead,
+            split_keys: Vec::new(),
             is_uploaded: false,
             is_guaranteed: false,
             is_window_closed: false,
@@ -142,11 +137,11 @@ impl Failover {
 
     /// Sets the guarantors that new attempts go to. Running attempts continue, because the
     /// outgoing group may sign for one more slot.
-    pub(super) fn set_group(&mut self, now: Instant, group: Vec<Public>) {
+    pub(super) fn set_group(&mut self, now: Instant, group: Vec<Public>, upload_plan: UploadPlan) {
         for attempt in self.attempts.values_mut() {
             attempt.release_deadline.get_or_insert(now + self.slot_duration);
         }
-        self.group = group;
+        (self.group, self.upload_plan) = (group, upload_plan);
     }
 
     /// Compares the first attempt, which started at `start_time`, with the other guarantors. Its own
@@ -182,8 +177,14 @@ impl Failover {
         round_trip_time: Duration,
     ) {
         if let Some(attempt) = self.attempts.get_mut(&key) {
-            let Attempt { is_late, release_deadline, .. } = *attempt;
-            *attempt = Attempt { round_trip_time, is_late, release_deadline, ..Attempt::new(now) };
+            let Attempt { is_late, release_deadline, is_awaited, .. } = *attempt;
+            *attempt = Attempt {
+                round_trip_time,
+                is_late,
+                release_deadline,
+                is_awaited,
+                ..Attempt::new(now)
+            };
         }
     }
 
@@ -202,7 +203,7 @@ impl Failover {
                 attempt.find_slow_rate(now, progress.count, self.upload_len, self.stage_timeout)
             })
             .flatten();
-        attempt.last_message_time = now;
+        (attempt.last_message_time, attempt.is_awaited) = (now, false);
         if progress.stage > attempt.progress.stage {
             attempt.stage_start_time = now;
             // The guarantor has the bundle, so its earlier lateness no longer matters.
@@ -231,14 +232,16 @@ impl Failover {
         }
     }
 
-    /// Leaves a slow link to the upload of `key`: cancels those that started while it was late.
+    /// Leaves a slow link to the upload of `key`: cancels those that started with it, or while it was late.
     fn reserve_link(&mut self, now: Instant, key: Public) {
         let Some(attempt) = self.attempts.get_mut(&key) else { return };
         attempt.is_late = false;
         let start_time = attempt.start_time;
         let later_keys: Vec<_> = (self.attempts.iter())
-            .filter(|(_, other)| {
-                other.start_time > start_time && other.progress.stage == Stage::Receiving
+            .filter(|&(other_key, other)| {
+                *other_key != key
+                    && other.start_time >= start_time
+                    && other.progress.stage == Stage::Receiving
             })
             .map(|(key, _)| *key)
             .collect();
@@ -261,6 +264,11 @@ impl Failover {
         if let Some(attempt) = self.attempts.get_mut(&key) {
             attempt.is_verifying = is_verifying;
         }
+    }
+
+    /// Ends a direct attempt at a guarantor of an earlier release, which can still be the lead.
+    pub(super) fn handle_unsupported(&mut self, key: Public) {
+        self.attempts.remove(&key);
     }
 
     pub(super) fn handle_failure(&mut self, now: Instant, key: Public, error: AttemptError) {
@@ -289,6 +297,10 @@ impl Failover {
     /// [`get_deadline`](Self::get_deadline).
     pub(super) fn poll_action(&mut self, now: Instant) -> Option<Action> {
         self.mark_late_attempts(now);
+        self.check_split_upload(now);
+        if self.pending_actions.is_empty() {
+            self.start_group(now);
+        }
         self.pending_actions.pop_front().or_else(|| {
             let (key, _) = (self.get_candidates())
                 .filter(|(_, history)| {
@@ -346,7 +358,51 @@ impl Failover {
             stage: self.stage_timeout,
             queue: self.stage_timeout.mul_f64(queue_factor),
             advancing_stage: (!is_confirmed).then_some(self.stage_timeout * 3),
-            first_status: self.first_status_deadline.filter(|_| self.is_first_attempt_unanswered),
+            first_status: match attempt.is_awaited {
+                true => {
+                    Some(attempt.start_time + FIRST_STATUS_TIMEOUT + attempt.round_trip_time * 2)
+                }
+                false => self.first_status_deadline.filter(|_| self.is_first_attempt_unanswered),
+            },
+        }
+    }
+
+    fn start_group(&mut self, now: Instant) {
+        let untried = self.get_candidates().filter(|(_, history)| history.is_none());
+        let keys = Vec::from_iter(untried.map(|(key, _)| key));
+        if keys.is_empty() {
+            return;
+        }
+        match std::mem::replace(&mut self.upload_plan, UploadPlan::Lead) {
+            UploadPlan::Copies => {
+                self.attempts.extend(keys.iter().map(|&key| (key, Attempt::new(now))));
+                self.pending_actions.extend(keys.into_iter().map(Action::StartDirect));
+            }
+            UploadPlan::Halves if keys == self.group => {
+                for (&key, half_index) in keys.iter().zip([Some(0), Some(1), None]) {
+                    self.attempts.insert(key, Attempt { is_awaited: true, ..Attempt::new(now) });
+                    self.pending_actions.push_back(Action::StartSplit(key, half_index));
+                }
+                self.split_keys = keys;
+            }
+            UploadPlan::Halves | UploadPlan::Lead => {}
+        }
+    }
+
+    /// Ends all attempts of a split upload once one is late or has failed, so that a lead takes over.
+    fn check_split_upload(&mut self, now: Instant) {
+        let attempts = self.split_keys.iter().filter_map(|key| self.attempts.get(key));
+        let complete = attempts.clone().filter(|attempt| attempt.progress.stage > Stage::Receiving);
+        if complete.count() >= SIGNER_COUNT || self.is_guaranteed {
+            self.split_keys.clear();
+        } else if attempts.filter(|attempt| !attempt.is_late).count() < self.split_keys.len() {
+            for key in std::mem::take(&mut self.split_keys) {
+                match self.attempts.remove(&key) {
+                    Some(attempt) if attempt.is_late => self.cancel_upload(now, key),
+                    Some(_) => self.pending_actions.push_back(Action::Abort(key)),
+                    None => {}
+                }
+            }
         }
     }
 
@@ -413,67 +469,6 @@ impl Failover {
 fn is_final_for_guarantor(reason: Reason) -> bool {
     reason.is_permanent()
         || matches!(reason, Reason::AnchoredBeforeStart | Reason::ConflictingReport)
-}
-
-impl Attempt {
-    fn new(now: Instant) -> Self {
-        Self {
-            start_time: now,
-            round_trip_time: Duration::ZERO,
-            last_message_time: now,
-            last_advance_time: now,
-            stage_start_time: now,
-            progress: Progress { stage: Stage::Receiving, count: 0 },
-            is_refining: false,
-            release_deadline: None,
-            is_late: false,
-            is_verifying: false,
-        }
-    }
-
-    /// Returns when the attempt becomes late, unless it already is or is being verified.
-    fn get_timeout(&self, timeouts: Timeouts) -> Option<(Instant, Lateness)> {
-        let Self { round_trip_time, progress: Progress { stage, .. }, .. } = *self;
-        let stage_timeout = if self.is_refining { timeouts.queue } else { timeouts.stage };
-        let deadlines = [
-            (self.last_message_time + SILENCE_TIMEOUT + round_trip_time, Lateness::Silent),
-            (self.last_advance_time + stage_timeout + round_trip_time, Lateness::Stalled(stage)),
-        ];
-        let stage_end = (timeouts.advancing_stage.filter(|_| stage >= Stage::Refining))
-            .map(|timeout| (self.stage_start_time + timeout, Lateness::Stalled(stage)));
-        let release_end = (self.release_deadline.filter(|_| self.is_refining))
-            .map(|deadline| (deadline, Lateness::Stalled(stage)));
-        (deadlines.into_iter())
-            .chain(stage_end)
-            .chain(release_end)
-            .chain(timeouts.first_status.map(|deadline| (deadline, Lateness::Silent)))
-            .min_by_key(|&(deadline, _)| deadline)
-            .filter(|_| !self.is_late && !self.is_verifying)
-    }
-
-    /// Returns the upload's bytes per second if, at that rate, the rest takes more than `limit`.
-    fn find_slow_rate(
-        &self,
-        now: Instant,
-        received_len: u32,
-        upload_len: usize,
-        limit: Duration,
-    ) -> Option<f64> {
-        let age = now - self.start_time;
-        // A guarantor resolves imports before it reads, so only an upload in motion has a rate.
-        if self.progress.stage != Stage::Receiving
-            || !(1..received_len).contains(&self.progress.count)
-            || age <= MIN_UPLOAD_SAMPLE_TIME.max(self.round_trip_time * SLOW_START_ROUND_TRIPS)
-        {
-            return None;
-        }
-        // The average understates a rate that is rising, and the last interval one that paused.
-        let recent_len = received_len - self.progress.count;
-        let recent_rate = f64::from(recent_len) / (now - self.last_advance_time).as_secs_f64();
-        let rate = (f64::from(received_len) / age.as_secs_f64()).max(recent_rate);
-        let remaining_len = (upload_len - received_len as usize) as f64;
-        (remaining_len > rate * limit.as_secs_f64()).then_some(rate)
-    }
 }
 
 #[cfg(test)]

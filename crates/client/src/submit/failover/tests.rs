@@ -22,10 +22,15 @@ fn start(index: u8) -> Action {
 impl Harness {
     /// Returns a submission whose attempt at guarantor 0 has started, with 1 and 2 next.
     fn new() -> Self {
+        Self::with_plan(UploadPlan::Lead, &[start(0)])
+    }
+
+    fn with_plan(upload_plan: UploadPlan, expected_actions: &[Action]) -> Self {
         let now = Instant::now();
-        let failover = Failover::new(Default::default(), UPLOAD_LEN, Duration::from_secs(6));
+        let mut failover = Failover::new(Default::default(), UPLOAD_LEN, Duration::from_secs(6));
+        failover.set_group(now, [0, 1, 2].map(get_key).into(), upload_plan);
         let mut harness = Self { failover, start_time: now, now };
-        assert_eq!(harness.set_group([0, 1, 2]), [start(0)]);
+        assert_eq!(harness.poll_actions(), expected_actions);
         harness
     }
 
@@ -34,7 +39,7 @@ impl Harness {
     }
 
     fn set_group(&mut self, indices: [u8; 3]) -> Vec<Action> {
-        self.failover.set_group(self.now, indices.map(get_key).into());
+        self.failover.set_group(self.now, indices.map(get_key).into(), UploadPlan::Lead);
         self.poll_actions()
     }
 
@@ -337,4 +342,33 @@ fn local_verification_is_not_lateness() {
     harness.failover.set_verifying(get_key(0), false);
     let silence = Action::ReportLate(get_key(0), Lateness::Silent);
     assert_eq!(harness.poll_actions(), [silence, start(1)]);
+}
+
+#[test]
+fn copies_are_retried_at_a_lead_only_once_all_have_failed() {
+    let starts = [0, 1, 2].map(|index| Action::StartDirect(get_key(index)));
+    let mut harness = Harness::with_plan(UploadPlan::Copies, &starts);
+    for index in [0, 1] {
+        assert_eq!(harness.refuse(index, Reason::Overloaded), NO_ACTIONS);
+    }
+    assert_eq!(harness.advance_to(500), NO_ACTIONS);
+    assert_eq!(harness.refuse(2, Reason::Overloaded), [start(0)]);
+}
+
+#[test]
+fn failure_ends_a_split_upload_unless_two_members_have_the_extrinsics() {
+    let starts = [(0, Some(0)), (1, Some(1)), (2, None)]
+        .map(|(index, half_index)| Action::StartSplit(get_key(index), half_index));
+    let takeover = [Action::Abort(get_key(1)), Action::Abort(get_key(2)), start(1)];
+    for (stage, expected) in [(Stage::Receiving, &takeover[..]), (Stage::Refining, &[])] {
+        let mut harness = Harness::with_plan(UploadPlan::Halves, &starts);
+        for (index, stage) in [(1, Stage::Refining), (2, stage)] {
+            harness.failover.handle_progress(
+                harness.now,
+                get_key(index),
+                Progress { stage, count: 0 },
+            );
+        }
+        assert_eq!(harness.refuse(0, Reason::Overloaded), expected);
+    }
 }

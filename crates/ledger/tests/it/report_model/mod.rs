@@ -237,6 +237,7 @@ impl Search<'_> {
                 claims: head.get_listed_entries().iter().map(|_| claim).collect(),
                 lagging_cores: (0..head.parameters().core_count()).map(|_| true).collect(),
                 sealed_end,
+                has_deleted: false,
             })
         });
         let lies = BTreeSet::from_iter(lies);

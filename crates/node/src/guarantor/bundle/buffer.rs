@@ -8,7 +8,7 @@ use std::{ops::Range, sync::Arc};
 
 use bytes::{Buf, Bytes};
 use coreguard_network::ReceiveHalf;
-use coreguard_protocol::{BundlePrefix, Reason, Refusal, VerifiedBundle};
+use coreguard_protocol::{BundlePrefix, Reason, Refusal, VerifiedBundle, messages::PART_LEN};
 use coreguard_runtime::{Pool, run_blocking};
 use tokio::{sync::watch, time::timeout};
 
@@ -16,12 +16,12 @@ use crate::{
     guarantor::handle::Job, limits::Transfer, request::RequestError, timing::MESSAGE_TIMEOUT,
 };
 
-/// Each hop delays a streamed bundle by one part: 1 ms at 500 Mbit/s.
-pub const PART_LEN: usize = 64 << 10;
 /// Verifying this many bytes takes less time than a hand-over to another thread.
 const MAX_INLINE_VERIFIED_LEN: usize = 32 << 10;
 /// Exceeds the packets of a bundle, and bounds the memory that a source of tiny parts can use.
 const MAX_RUN_COUNT: usize = 1 << 14;
+/// A forwarder may be faulty, so it must leave enough runs for another sender to fill each of its gaps.
+const MAX_FORWARDED_RUN_COUNT: usize = MAX_RUN_COUNT / 4;
 
 enum Stage {
     Arriving(Box<BundlePrefix>),
@@ -157,6 +157,14 @@ impl<'a> BundleWriter<'a> {
     pub fn insert_part(&self, mut part: Bytes) -> Result<bool, Reason> {
         let offset = part.try_get_u32_le().map_err(|_| Reason::Malformed)?;
         self.insert(offset as usize, &part)
+    }
+
+    /// As [`Self::insert_part`], for a co-guarantor that shares the buffer with the source.
+    pub fn insert_forwarded_part(&self, part: Bytes) -> Result<bool, Reason> {
+        if self.content.borrow().runs.len() > MAX_FORWARDED_RUN_COUNT {
+            return Err(Reason::Overloaded);
+        }
+        self.insert_part(part)
     }
 
     /// Inserts all parts of a stream.

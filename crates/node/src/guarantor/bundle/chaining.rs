@@ -199,7 +199,8 @@ pub async fn announce_lens(
     pending().await
 }
 
-async fn receive_from_middle(
+/// Inserts the parts that `middle` forwards, until the last.
+pub async fn receive_from_middle(
     job: &Job,
     middle: ValIndex,
     writer: &BundleWriter<'_>,
@@ -209,7 +210,7 @@ async fn receive_from_middle(
     by_sender.send_modify(|by_sender| parts = by_sender.remove(&middle));
     let mut parts = parts.ok_or(Reason::Timeout)?;
     while let Some(part) = parts.recv().await.ok_or(Reason::Timeout)? {
-        writer.insert_part(part)?;
+        writer.insert_forwarded_part(part)?;
     }
     Ok(())
 }

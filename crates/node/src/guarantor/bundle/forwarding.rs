@@ -6,15 +6,12 @@
 use coreguard_network::{ReceiveHalf, SendHalf, Stream, TrafficClass};
 use coreguard_protocol::{
     ChainView, PeerDetails, Reason, codec,
-    messages::{MAX_STATUS_LEN, Status, kind},
+    messages::{MAX_STATUS_LEN, PART_LEN, Status, kind},
 };
 use parking_lot::Mutex;
 use tokio::time::{sleep_until, timeout, timeout_at};
 
-use super::{
-    BundleTransfer,
-    buffer::{BundleReader, PART_LEN},
-};
+use super::{BundleTransfer, buffer::BundleReader};
 use crate::{
     guarantor::handle::Job,
     request::{Request, RequestError},

@@ -16,10 +16,7 @@ use tokio::{
     time::timeout,
 };
 
-use super::{
-    BundleTransfer, resolution::ResolvedImports, sharing::wait_until_supplied,
-    stripes::StripedFetch,
-};
+use super::{BundleTransfer, sharing::wait_until_supplied, stripes::StripedFetch};
 use crate::{
     guarantor::handle::Job,
     request::{Call, RequestError},
@@ -64,9 +61,10 @@ impl BundleTransfer {
         let fetch = {
             let (transfer, job, shared_buffer) = (self.clone(), job.clone(), buffer.clone());
             async move {
-                let resolved = ResolvedImports::resolve(&transfer, &job).await?;
-                let buffer =
-                    watch::Sender::new(ImportBuffer::new(region, resolved.mappings.clone())?);
+                let (resolved, prefetched) = transfer.resolve_with_offers(&job).await?;
+                let mut buffer = ImportBuffer::new(region, resolved.mappings.clone())?;
+                prefetched.iter().for_each(|segment| buffer.insert(segment));
+                let buffer = watch::Sender::new(buffer);
                 // Only this future sets it.
                 let _ = shared_buffer.set(buffer.clone());
                 StripedFetch::new(&transfer, &job, resolved, buffer).run().await

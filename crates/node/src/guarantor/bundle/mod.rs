@@ -1,7 +1,8 @@
 //! Gets a verified bundle to all three guarantors, in about the time that it occupies one link.
 //!
-//! The extrinsics pass from the builder through the guarantors while they arrive. Meanwhile each
-//! guarantor resolves the imports itself, so none waits for another's lookups.
+//! A builder sends a small package to all three. The extrinsics of a large one pass from the builder
+//! through the guarantors while they arrive. Meanwhile each guarantor resolves the imports itself, so
+//! none waits for another's lookups.
 //!
 //! | Module | Duty |
 //! |---|---|
@@ -11,9 +12,11 @@
 //! | `sharing` | Sends the package and that upload to the co-guarantors |
 //! | `shares` | Reads such a share |
 //! | `chaining` | Passes a long share from one co-guarantor to the other |
+//! | `halves` | Exchanges the parts of an upload that the builder has split |
 //! | `source` | Lets uploads and shares of one package race |
 //! | `buffer` | Holds the bytes of one source, which are forwarded while they arrive |
 //! | `parents` | Finds the packages that the imports name, also while those are in flight |
+//! | `offers` | Uses the parents' guarantees that the builder sends |
 //! | `resolution` | Matches the imports to those packages |
 //! | `imports` | Holds the imported segments of a job |
 //! | `stripes` | Fetches them, together with the co-guarantors |
@@ -21,7 +24,9 @@
 mod buffer;
 mod chaining;
 mod forwarding;
+mod halves;
 mod imports;
+mod offers;
 mod parents;
 mod resolution;
 mod shares;
@@ -41,7 +46,7 @@ use std::{
 };
 
 use coreguard_network::Endpoint;
-use coreguard_protocol::{ValIndex, messages::GuaranteeKey};
+use coreguard_protocol::{ReportGuarantee, ValIndex, messages::GuaranteeKey};
 use coreguard_recovery::Recovery;
 use coreguard_refine::Refiner;
 use parking_lot::Mutex;
@@ -91,6 +96,8 @@ pub struct Assembly {
     parent_search_count: AtomicU32,
     /// The keys that it has matched to its own exports, and not to a guarantee.
     unverified_parents: Mutex<BTreeSet<GuaranteeKey>>,
+    /// The unverified guarantees that came with the latest direct upload, until a search takes them.
+    offered_parents: Mutex<Vec<ReportGuarantee>>,
     /// By sender, until a share takes them.
     chained_parts: watch::Sender<BTreeMap<ValIndex, ChainedParts>>,
     /// Counts the uploads that were shared. A failed share of an earlier one is ignored.

@@ -32,8 +32,12 @@ pub enum Parent {
 type Parents = BTreeMap<GuaranteeKey, Parent>;
 
 impl BundleTransfer {
-    /// Returns the parent of each dependency of `job`.
-    pub(super) async fn find_parents(&self, job: &Job) -> Result<Parents, Reason> {
+    /// Returns the parent of each dependency of `job`. Each of `offered` is that of one of its roots.
+    pub(super) async fn find_parents(
+        &self,
+        job: &Job,
+        offered: Vec<VerifiedGuarantee>,
+    ) -> Result<Parents, Reason> {
         let search_count = &job.assembly.parent_search_count;
         search_count.fetch_add(1, Relaxed);
         let _guard = scopeguard::guard((), |()| _ = search_count.fetch_sub(1, Relaxed));
@@ -42,8 +46,16 @@ impl BundleTransfer {
             let exports = self.custody.cache.get_exports(&root)?;
             (self.import_path == ImportPath::Any).then_some(Parent::Refined(exports))
         };
-        let parents =
-            self.search_parents(job, job.package.list_dependencies(), get_exports).await?;
+        let mut keys = job.package.list_dependencies();
+        let to_parent = |guarantee: VerifiedGuarantee| {
+            (
+                GuaranteeKey::SegmentsRoot(guarantee.segments_root()),
+                Parent::Guaranteed(vec![guarantee]),
+            )
+        };
+        let mut parents = Parents::from_iter(offered.into_iter().map(to_parent));
+        keys.retain(|key| !parents.contains_key(key));
+        parents.append(&mut self.search_parents(job, keys, get_exports).await?);
         let refined = parents.iter().filter(|(_, parent)| matches!(parent, Parent::Refined(_)));
         job.assembly.unverified_parents.lock().extend(refined.map(|(key, _)| key));
         Ok(parents)
@@ -122,8 +134,8 @@ impl BundleTransfer {
         keys.iter().zip(found).map(to_parent).collect()
     }
 
-    fn is_retained(&self, guarantee: &VerifiedGuarantee) -> bool {
-        !guarantee.is_expired(self.chain.parameters(), self.chain.get_current_slot())
+    pub(super) fn is_retained(&self, guarantee: &VerifiedGuarantee) -> bool {
+        guarantee.anchor_slot() >= self.chain.get_retained_start()
     }
 }
 

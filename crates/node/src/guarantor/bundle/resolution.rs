@@ -22,14 +22,18 @@ pub struct ResolvedImports {
 }
 
 impl ResolvedImports {
-    pub async fn resolve(transfer: &BundleTransfer, job: &Job) -> Result<Self, Reason> {
+    pub async fn resolve(
+        transfer: &BundleTransfer,
+        job: &Job,
+        offered: Vec<VerifiedGuarantee>,
+    ) -> Result<Self, Reason> {
         let package = &job.package;
         let mut indices_by_key: BTreeMap<GuaranteeKey, Vec<u16>> = BTreeMap::new();
         for import in package.contents().import_specs() {
             indices_by_key.entry(import.root.into()).or_default().push(import.index);
         }
         let mut resolved = Self::default();
-        for (key, parent) in transfer.find_parents(job).await? {
+        for (key, parent) in transfer.find_parents(job, offered).await? {
             // A prerequisite only has to exist.
             let Some(indices) = indices_by_key.get(&key) else { continue };
             let (root, export_count) = match parent {
@@ -55,6 +59,12 @@ impl ResolvedImports {
         job.record(Milestone::Resolved);
         job.assembly.is_resolved.send_replace(true);
         Ok(resolved)
+    }
+
+    pub fn has_guarantee(&self, guarantee: &VerifiedGuarantee) -> bool {
+        let mut guarantees =
+            self.guarantees_by_root.get(&guarantee.segments_root()).into_iter().flatten();
+        guarantees.any(|other| other.report_hash() == guarantee.report_hash())
     }
 
     /// Groups `ids`, which are imports of the package, by their root. It omits those that only

@@ -84,16 +84,31 @@ impl BundleTransfer {
                 if job.read(|state| state.needs_share(index))
                     && load.try_retry(shard_count, Urgency::Critical)
                 {
-                    let header = ShareHeader {
-                        core: job.core,
-                        shard_count: self.chain.parameters().validator_count,
-                        mappings: bundle.mappings().clone(),
-                    };
-                    let messages = vec![codec::encode(&header), bundle.encoded().clone()];
-                    self.spawn_share(job, index, kind::SHARE_BUNDLE, messages, Body::Empty);
+                    self.share_bundle(job, bundle, index);
                 }
             }
         }
+    }
+
+    /// Sends `bundle` to each co-guarantor that the builder's own copy has not reached.
+    pub(in crate::guarantor) async fn serve_share_requests(
+        self: &Arc<Self>,
+        job: &Arc<Job>,
+        bundle: &VerifiedBundle,
+    ) -> Infallible {
+        loop {
+            self.share_bundle(job, bundle, job.wait_for(JobState::find_requested_share).await);
+        }
+    }
+
+    fn share_bundle(self: &Arc<Self>, job: &Arc<Job>, bundle: &VerifiedBundle, receiver: ValIndex) {
+        let header = ShareHeader {
+            core: job.core,
+            shard_count: self.chain.parameters().validator_count,
+            mappings: bundle.mappings().clone(),
+        };
+        let messages = vec![codec::encode(&header), bundle.encoded().clone()];
+        self.spawn_share(job, receiver, kind::SHARE_BUNDLE, messages, Body::Empty);
     }
 
     /// Sends each part of `reader` as a message, and finishes the stream. A long share has

@@ -109,7 +109,7 @@ impl BundleTransfer {
                 imports.fetch().await?;
                 return Ok(Completion::Join(imports));
             }
-            let mappings = ResolvedImports::resolve(self, job).await?.mappings;
+            let mappings = ResolvedImports::resolve(self, job, Vec::new()).await?.mappings;
             if claimed_mappings.is_some_and(|claimed| claimed != mappings) {
                 return Err(Reason::BadMappings.into());
             }

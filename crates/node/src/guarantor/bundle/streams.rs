@@ -6,15 +6,21 @@ use std::sync::Arc;
 use coreguard_network::{CANCELLED, TrafficClass};
 use coreguard_protocol::{
     CoreIndex, MAX_PACKAGE_LEN, Mappings, Package, Reason, codec,
-    messages::{MAX_SMALL_MESSAGE_LEN, ShareHeader, SharePlan, kind},
+    messages::{DirectHeader, MAX_SMALL_MESSAGE_LEN, MAX_STATUS_LEN, ShareHeader, SharePlan, kind},
 };
 use coreguard_request::methods::{CopyImports, ResumeShare};
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
-use super::BundleTransfer;
+use super::{BundleTransfer, upload::UploadRole};
 use crate::{
-    guarantor::{Guarantor, admission::Origin, handle::Job, job::JobState, status::report_status},
+    guarantor::{
+        Guarantor,
+        admission::Origin,
+        handle::Job,
+        job::JobState,
+        status::{Assembler, report_status},
+    },
     request::{Call, Request, RequestError},
     timing::MESSAGE_TIMEOUT,
 };
@@ -27,10 +33,11 @@ impl Guarantor {
     ) -> Result<(), RequestError> {
         let (core, package, mappings) = receive_submission_header(request).await?;
         let job = self.admit(core, package, Origin::Builder).await?;
+        self.bundles.endpoint.reserve_connection(request.peer);
         let Request { peer, kind, sender, receiver, transfer, .. } = request;
         let extrinsics = Mutex::new(None);
-        let upload =
-            self.bundles.receive_upload(&job, *peer, transfer, receiver, mappings, &extrinsics);
+        let role = UploadRole::Lead { mappings, extrinsics: &extrinsics };
+        let upload = self.bundles.receive_upload(&job, *peer, transfer, receiver, role);
         if *kind != kind::SUBMIT_AND_WATCH {
             upload.await?;
             sender.finish();
@@ -40,10 +47,38 @@ impl Guarantor {
         let (next_lead, received) = tokio::select! {
             biased;
             Err(error) = upload => return Err(error),
-            result = report_status(&self.chain, &job, sender) => return result,
+            result = report_status(&self.chain, &job, sender, Assembler::Guarantor) => return result,
             Some(forwarding) = self.bundles.prepare_forwarding(&job, &extrinsics) => forwarding,
         };
         self.bundles.forward_upload(&job, request, next_lead, received).await
+    }
+
+    /// Serves CE 252.
+    pub async fn handle_direct_submission(
+        self: &Arc<Self>,
+        request: &mut Request,
+    ) -> Result<(), RequestError> {
+        let DirectHeader { core, parents, aggregator, is_split } =
+            request.receive(MAX_STATUS_LEN).await?;
+        let package = Package::decode(&request.receive_bytes(MAX_PACKAGE_LEN).await?)?;
+        let job = self.admit(core, package, Origin::Builder).await?;
+        self.bundles.endpoint.reserve_connection(request.peer);
+        *job.assembly.offered_parents.lock() = parents;
+        *job.aggregator.lock() = aggregator;
+        let Request { peer, sender, receiver, transfer, .. } = request;
+        sender.set_class(TrafficClass::Critical);
+        let cancellation = sender.watch_cancellation();
+        let role = if is_split { UploadRole::Split } else { UploadRole::Direct };
+        let serve_builder = async {
+            self.bundles.receive_upload(&job, *peer, transfer, receiver, role).await?;
+            tokio::join!(biased; self.bundles.receive_share_requests(&job, receiver), cancellation);
+            Ok(())
+        };
+        tokio::select! {
+            biased;
+            result = serve_builder => result,
+            result = report_status(&self.chain, &job, sender, Assembler::Builder(self.group.shard_relay)) => result,
+        }
     }
 
     /// Serves CE 134.

@@ -40,6 +40,17 @@ const MIN_STRIPED_IMPORTS_PER_ASSURER: usize = 3;
 const MAX_COPY_SLOWDOWN: u32 = 3;
 
 impl BundleTransfer {
+    pub(super) fn get_fetch_options(&self) -> FetchOptions {
+        FetchOptions {
+            source: match self.import_path {
+                ImportPath::Any => Source::Any,
+                ImportPath::Shards => Source::Shards,
+            },
+            class: TrafficClass::Critical,
+            timeout: self.chain.timing.import_timeout,
+        }
+    }
+
     pub(super) fn is_striped(&self, job: &Job) -> bool {
         job.package.import_count() >= MIN_STRIPED_IMPORT_COUNT
             && !self.is_imported_by_lead_alone(job)
@@ -166,7 +177,9 @@ impl<'a> StripedFetch<'a> {
         });
         let lag = async {
             wait_until_due().await;
-            sleep_until(self.start + self.get_download_delay() + self.get_max_lag()).await;
+            // The importer's chunks arrive in any order, so the first one may end its download.
+            let max_lag = self.get_max_lag().max(self.get_transfer_time(ids.len()));
+            sleep_until(self.start + self.get_download_delay() + max_lag).await;
             if self.list_missing(first_ids).is_empty() {
                 self.wait_until_lagging(round_trip).await;
             }
@@ -215,7 +228,8 @@ impl<'a> StripedFetch<'a> {
     }
 
     fn find_cached(&self, ids: &[SegmentId]) -> Vec<ProvenSegment> {
-        let (recovery, source) = (&self.transfer.recovery, self.get_options().source);
+        let (recovery, source) =
+            (&self.transfer.recovery, self.transfer.get_fetch_options().source);
         let find = |ids: &[SegmentId]| match self.resolved.own_exports.get(&ids[0].0) {
             Some(exports) => {
                 recovery.select_cached(exports, &Vec::from_iter(ids.iter().map(|id| id.1)))
@@ -232,8 +246,11 @@ impl<'a> StripedFetch<'a> {
             self.download_delay.get_or_init(|| start.elapsed());
             self.insert(batch);
         };
-        let download =
-            self.transfer.recovery.stream_segments(&selections, self.get_options(), &sink);
+        let download = self.transfer.recovery.stream_segments(
+            &selections,
+            self.transfer.get_fetch_options(),
+            &sink,
+        );
         download.await.map_err(|error| {
             tracing::warn!(%error, "cannot fetch a package's imports");
             Refusal::from(error).reason
@@ -266,16 +283,5 @@ impl<'a> StripedFetch<'a> {
     fn get_transfer_time(&self, segment_count: usize) -> Duration {
         let len = ProvenSegment::get_max_reply_lens(segment_count).iter().sum();
         get_transfer_time(len, self.transfer.endpoint.get_send_rate_mbit())
-    }
-
-    fn get_options(&self) -> FetchOptions {
-        FetchOptions {
-            source: match self.transfer.import_path {
-                ImportPath::Any => Source::Any,
-                ImportPath::Shards => Source::Shards,
-            },
-            class: TrafficClass::Critical,
-            timeout: self.transfer.chain.timing.import_timeout,
-        }
     }
 }

@@ -1,9 +1,10 @@
-//! The lead's side of a submission (CE 133, 146 and 200): builds the bundle and shares it meanwhile.
+//! Builds the bundle from a builder's upload (CE 133, 146, 200 and 252). A lead shares it meanwhile.
 
 use std::{ops::RangeInclusive, sync::Arc};
 
 use coreguard_network::{CANCELLED, ReceiveHalf};
-use coreguard_protocol::{Mappings, PeerId, ProvenSegment, Reason};
+use coreguard_protocol::{Mappings, PeerId, ProvenSegment, Reason, ValIndex, codec};
+use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
@@ -23,6 +24,21 @@ use crate::{
 /// Anyone who has seen a package can submit it, so concurrent uploads of one package are limited.
 const MAX_SOURCE_COUNT: usize = 6;
 
+/// What a guarantor does with an upload, besides building the bundle.
+pub enum UploadRole<'a> {
+    /// It shares the upload with both co-guarantors.
+    Lead {
+        /// Present if the builder sends the imports too (CE 146).
+        mappings: Option<Mappings>,
+        /// Set to the reader of the upload while that lasts.
+        extrinsics: &'a Mutex<Option<BundleReader>>,
+    },
+    /// The builder sends the co-guarantors their own copies, and keeps its stream open.
+    Direct,
+    /// The builder divides the upload between the guarantors.
+    Split,
+}
+
 impl BundleTransfer {
     pub(super) async fn receive_upload(
         self: &Arc<Self>,
@@ -30,8 +46,7 @@ impl BundleTransfer {
         sender: PeerId,
         transfer: &Arc<Transfer>,
         receiver: &mut ReceiveHalf,
-        mappings: Option<Mappings>,
-        extrinsics: &Mutex<Option<BundleReader>>,
+        role: UploadRole<'_>,
     ) -> Result<(), RequestError> {
         let source_count = job.read(JobState::get_source_count);
         if source_count >= MAX_SOURCE_COUNT {
@@ -39,19 +54,65 @@ impl BundleTransfer {
                 .retry_after(self.chain.timing.overload_retry_delay)
                 .into());
         }
-        // The reader must not keep the bundle allocated.
-        let _guard = scopeguard::guard((), |()| *extrinsics.lock() = None);
-        let bundle =
-            self.build_bundle(job, transfer, receiver, mappings, source_count == 0, extrinsics);
-        if !self.race_source(job, sender, Some(transfer), bundle).await? {
+        let bundle = async {
+            let (mappings, extrinsics) = match role {
+                UploadRole::Lead { mappings, extrinsics } => (mappings, extrinsics),
+                UploadRole::Direct => return self.build_own_bundle(job, transfer, receiver).await,
+                UploadRole::Split => return self.build_split_bundle(job, transfer, receiver).await,
+            };
+            // The reader must not keep the bundle allocated.
+            let _guard = scopeguard::guard((), |()| *extrinsics.lock() = None);
+            self.build_shared_bundle(
+                job,
+                transfer,
+                receiver,
+                mappings,
+                source_count == 0,
+                extrinsics,
+            )
+            .await
+        };
+        if !self.race_source(job, sender, Some(transfer), bundle.boxed()).await? {
             receiver.stop(CANCELLED);
         }
         Ok(())
     }
 
-    /// `builder_mappings` is present if the builder sends the imports too (CE 146). It sets
-    /// `extrinsics` to the reader of this upload.
-    async fn build_bundle(
+    async fn build_own_bundle(
+        self: &Arc<Self>,
+        job: &Arc<Job>,
+        transfer: &Arc<Transfer>,
+        receiver: &mut ReceiveHalf,
+    ) -> Result<(), RequestError> {
+        let (mut writer, completion) = self.open_source(job, ImportOrigin::Network);
+        writer.transfer = Some(transfer.clone());
+        let extrinsics = receive_extrinsics(job, &writer, receiver);
+        let (completion, ()) = tokio::try_join!(biased; completion, extrinsics)?;
+        let bundle = completion.finish(writer).await?;
+        self.retain_imports(job);
+        job.set_bundle(bundle);
+        Ok(())
+    }
+
+    /// Requests a share for each co-guarantor that the builder names on `receiver`, until that ends.
+    pub(super) async fn receive_share_requests(&self, job: &Job, receiver: &mut ReceiveHalf) {
+        let co_guarantors = job.assignment.get_co_guarantors();
+        let request_share = |index| job.update(|state| state.request_share(index));
+        // Such a share fails at once, and two failures tell the builder that the group has no pair.
+        co_guarantors
+            .into_iter()
+            .filter(|&index| !self.is_reachable(job, index))
+            .for_each(request_share);
+        for _ in co_guarantors {
+            let Ok(message) = receiver.receive(size_of::<ValIndex>()).await else { return };
+            codec::decode(&message)
+                .into_iter()
+                .filter(|index| co_guarantors.contains(index))
+                .for_each(request_share);
+        }
+    }
+
+    async fn build_shared_bundle(
         self: &Arc<Self>,
         job: &Arc<Job>,
         transfer: &Arc<Transfer>,
@@ -94,11 +155,7 @@ async fn receive_messages(
     receiver: &mut ReceiveHalf,
     has_imports: bool,
 ) -> Result<(), RequestError> {
-    let extrinsics_len = job.package.extrinsics_len();
-    receive_message(writer, receiver, extrinsics_len..=extrinsics_len, Reason::BadExtrinsic)
-        .await?;
-    job.record(Milestone::Received);
-    job.update_reception(|reception| reception.has_extrinsics = true);
+    receive_extrinsics(job, writer, receiver).await?;
     if has_imports {
         let [segments_len, proofs_len] =
             ProvenSegment::get_max_reply_lens(job.package.import_count());
@@ -107,6 +164,19 @@ async fn receive_messages(
         }
     }
     Ok(timeout(MESSAGE_TIMEOUT, receiver.receive_end()).await??)
+}
+
+async fn receive_extrinsics(
+    job: &Job,
+    writer: &BundleWriter<'_>,
+    receiver: &mut ReceiveHalf,
+) -> Result<(), RequestError> {
+    let extrinsics_len = job.package.extrinsics_len();
+    receive_message(writer, receiver, extrinsics_len..=extrinsics_len, Reason::BadExtrinsic)
+        .await?;
+    job.record(Milestone::Received);
+    job.update_reception(|reception| reception.has_extrinsics = true);
+    Ok(())
 }
 
 /// Appends the next message, or refuses with `mismatch` if its length is outside `valid_lens`.

@@ -66,7 +66,7 @@ impl Ledger {
         let slot_duration = peers.chain.parameters().slot_duration();
         let mut delay = slot_duration;
         loop {
-            sleep(delay).await;
+            let _ = timeout(delay, self.gap_signal.notified()).await;
             if gaps.is_empty() {
                 let store = store.clone();
                 gaps = run_blocking(Pool::Background, move || store.list_gaps()).await;

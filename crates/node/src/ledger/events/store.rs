@@ -125,7 +125,7 @@ impl EventStore {
     }
 
     /// A snapshot has moved the head to another branch, whose events peers supply.
-    fn discard_events(&self) {
+    pub fn discard_events(&self) {
         tracing::error!("the ledger has forked, so all of its events are fetched again");
         let _guard = self.flush_lock.lock();
         let mut memory = self.memory.write();
@@ -163,7 +163,7 @@ impl EventStore {
     fn get_kept_slots(&self) -> (Slot, Slot) {
         let header = self.memory.read().head.as_ref().map(|head| head.header).unwrap_or_default();
         let head_slot = self.parameters.get_slot(Duration::from_millis(header.time_ms));
-        (head_slot, header.retained_start.saturating_sub(self.parameters.retention_slots))
+        (head_slot, header.history_start)
     }
 
     /// Removes the expired files, and writes the buffered events. After an error, they stay buffered.

@@ -191,7 +191,7 @@ impl Cluster {
     fn start_server(&mut self, delay: Duration) -> u16 {
         let (host, link) = (self.servers.len() as u16, Link { delay, ..Link::default() });
         let endpoint = self.start_endpoint(host, link);
-        self.servers.push(Server::spawn(host, self.chain.clone(), endpoint.clone()));
+        self.servers.push(Server::spawn(host, self.chain.clone(), self.clock, endpoint.clone()));
         self.links.push(link);
         self.endpoints.push(endpoint);
         host

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use coreguard_coding::{Exports, Shard, ShardDigest, justify_bundle_shard, justify_segment_shards};
 use coreguard_network::{Endpoint, Incoming, TrafficClass};
 use coreguard_protocol::{
-    Assurance, ChainView, ErasureRoot, Reason, Refusal, Schedule, SegmentTreeRoot, ValIndex,
+    Assurance, ChainView, ErasureRoot, Reason, Refusal, Schedule, SegmentTreeRoot, Slot, ValIndex,
     VerifiedGuarantee, WorkPackageHash, codec, development,
     messages::{
         GuaranteeKey, GuaranteeLookup, ListPosition, MAX_READ_REQUEST_LEN, PackageRequest,
@@ -14,6 +14,7 @@ use coreguard_protocol::{
     },
 };
 use coreguard_recovery::{LocalSource, RefinedPackage};
+use coreguard_runtime::{Clock, TokioClock};
 use parking_lot::Mutex;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -44,6 +45,7 @@ pub enum Behavior {
 pub struct Server {
     host: ValIndex,
     chain: Arc<Schedule>,
+    clock: TokioClock,
     pub state: Mutex<ServerState>,
 }
 
@@ -57,12 +59,17 @@ pub struct ServerState {
 }
 
 impl Server {
-    pub fn spawn(host: ValIndex, chain: Arc<Schedule>, endpoint: Endpoint) -> Arc<Self> {
+    pub fn spawn(
+        host: ValIndex,
+        chain: Arc<Schedule>,
+        clock: TokioClock,
+        endpoint: Endpoint,
+    ) -> Arc<Self> {
         let (behavior, packages, request_kinds, queueing_delay) = Default::default();
         let rng = ChaCha8Rng::seed_from_u64(host.into());
         let state =
             Mutex::new(ServerState { behavior, packages, request_kinds, queueing_delay, rng });
-        let server = Arc::new(Self { host, chain, state });
+        let server = Arc::new(Self { host, chain, clock, state });
         let acceptor = server.clone();
         tokio::spawn(async move {
             while let Some(incoming) = endpoint.accept().await {
@@ -255,6 +262,10 @@ impl Server {
 impl LocalSource for Server {
     fn is_synced(&self) -> bool {
         self.state.lock().behavior != Behavior::Unsynced
+    }
+
+    fn get_retention_slot(&self) -> Slot {
+        self.chain.parameters().get_slot(self.clock.now())
     }
 
     fn get_queueing_delay(&self) -> Duration {

@@ -79,6 +79,21 @@ fn lower_rate_does_not_refuse_the_reports_of_the_previous_epoch() {
 }
 
 #[test]
+fn package_whose_report_exceeds_bytes_per_slot_is_refused_as_oversize() {
+    run_with_rate(48, async |cluster, builder| {
+        let report = builder.prepare(cluster, 200_000, Duration::ZERO).report.clone();
+        let budget = coreguard_protocol::CoreBudget::find(&*cluster.schedule, cluster.get_slot());
+        let limit = budget.unwrap().measure_report(&report) as u32 - 1;
+        publish_change(cluster, |roster| roster.set_bytes_per_slot(Some(limit))).await;
+        cluster.wait_for_slot(EPOCH_SLOTS).await;
+        let (package, lead) =
+            (builder.prepare(cluster, 200_000, Duration::ZERO), cluster.get_guarantors(0)[0]);
+        expect_refusal(Reason::Oversize, submit_to(&builder.client, lead, &package.signed)).await;
+        assert_eq!(cluster.observer.count_refines(lead, &package), 1);
+    });
+}
+
+#[test]
 fn bytes_per_slot_limits_large_packages_below_the_package_rate() {
     run_with_rate(48, async |cluster, builder| {
         publish_change(cluster, |roster| roster.set_bytes_per_slot(Some(1_000_000))).await;

@@ -72,14 +72,12 @@ async fn measure_share(offers: Offers, max_latency: Duration) -> f64 {
 }
 
 /// The phases are those of `scenarios/cadence-relays.toml`. The burst spans a rotation.
-#[test]
-fn receipts_continue_while_relays_are_saturated_and_are_on_time_afterwards() {
+fn check_recovery(shard_relay: ShardRelay) {
     let mut config =
         ClusterConfig { packages_per_slot: 48, ..ClusterConfig::new(1, VALIDATOR_COUNT) };
     config.parameters.slot_ms = SHORT_SLOT.as_millis() as u32;
     (config.parameters.rotation_slots, config.parameters.epoch_slots) = (15, 600);
-    (config.settings.shard_relay, config.link.delay) =
-        (ShardRelay::Always, Duration::from_millis(35));
+    (config.settings.shard_relay, config.link.delay) = (shard_relay, Duration::from_millis(35));
     let outcome = coreguard_simulation::simulate(config, async |cluster| {
         let clients = Vec::from_iter((0..VALIDATOR_COUNT / 3).map(|_| cluster.create_client()));
         join_all((0..).zip(&clients).map(|(core, client)| client.warm_up(core))).await;
@@ -101,4 +99,14 @@ fn receipts_continue_while_relays_are_saturated_and_are_on_time_afterwards() {
     let [before, burst, after] = outcome.output;
     // A burst without a failure would not have saturated the CPUs.
     assert!(before >= 0.99 && (0.5..1.0).contains(&burst) && after >= 0.99, "{:?}", outcome.output);
+}
+
+#[test]
+fn receipts_continue_while_relays_are_saturated_and_are_on_time_afterwards() {
+    check_recovery(ShardRelay::Always);
+}
+
+#[test]
+fn receipts_continue_while_assurers_are_saturated_and_are_on_time_afterwards() {
+    check_recovery(ShardRelay::Never);
 }

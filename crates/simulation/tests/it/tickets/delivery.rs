@@ -401,28 +401,49 @@ async fn sender_whose_background_jobs_starve_is_told_before_the_half_lottery_poi
 
 #[tokio::test(start_paused = true)]
 async fn sender_without_a_quorum_does_not_probe_its_overloaded_recipients() {
+    /// It exceeds a round trip.
+    const MAX_DELAY: Duration = Duration::from_millis(200);
     let cluster = Cluster::start().await;
-    let Submitted { bystander, .. } = submit_ticket(&cluster).await;
+    submit_ticket(&cluster).await;
     cluster.advance_to(10).await;
     enable_inline_execution_with_latency(|pool| {
         Duration::from_secs(3_600) * u32::from(pool != Pool::Short)
     });
     cluster.advance_to(89).await;
-    let callers = Arc::new(Mutex::new(Vec::new()));
-    let recorder = callers.clone();
-    cluster.set_rule(move |_, context, message| {
-        if context.kind == kind::GET_NODE_STATUS {
-            recorder.lock().push(context.peer);
+    let (timing, clock) = (cluster.lottery.timing(), cluster.clock);
+    let get_id = |index| cluster.lottery.members().get_validator(index).to_peer().id;
+    // The times of the sender's own messages, and those of the replies to its status requests.
+    let [messages, replies] = [(); 2].map(|()| Arc::new(Mutex::new(Vec::new())));
+    let (ids, recorders) =
+        (Vec::from_iter((0..VALIDATOR_COUNT).map(get_id)), [messages.clone(), replies.clone()]);
+    cluster.set_rule(move |validator, context, message| {
+        let peer = ids.iter().position(|&id| id == context.peer).unwrap() as ValIndex;
+        if validator == SENDER {
+            recorders[0].lock().push((peer, clock.now()));
+        } else if peer == SENDER && context.kind == kind::GET_NODE_STATUS && !context.is_initiator {
+            recorders[1].lock().push((validator, clock.now()));
         }
         Some(message)
     });
     cluster.advance_to(99).await;
-    // Every validator also reads its peers' clocks with that request.
-    let [sender_count, bystander_count] = [SENDER, bystander].map(|index| {
-        let id = cluster.lottery.members().get_validator(index).to_peer().id;
-        callers.lock().iter().filter(|&&caller| caller == id).count()
-    });
-    assert_eq!(sender_count, bystander_count);
+
+    // Every member probes the recipients without other traffic, on a schedule that its tickets do not
+    // change. Its other requests read one peer's clock in each slot.
+    let mut replies = replies.lock().clone();
+    for recipient in 1..VALIDATOR_COUNT {
+        let probe_time = timing.get_probe_time(recipient, VALIDATOR_COUNT);
+        let is_answered = messages.lock().iter().any(|&(peer, time)| {
+            peer == recipient && (timing.reachable_from()..probe_time - MAX_DELAY).contains(&time)
+        });
+        let probe_index = replies.iter().position(|&(peer, time)| {
+            peer == recipient && (probe_time..probe_time + MAX_DELAY).contains(&time)
+        });
+        if let Some(index) = probe_index.filter(|_| !is_answered) {
+            replies.remove(index);
+        }
+    }
+    let slot_duration = cluster.lottery.parameters().slot_duration();
+    assert!(replies.windows(2).all(|pair| pair[1].1 - pair[0].1 >= slot_duration), "{replies:?}");
     let expected = TicketOutcome::Failed(TicketFailure::NoQuorum);
     assert_eq!(cluster.get_outcome(SENDER).await, Some(expected));
 }

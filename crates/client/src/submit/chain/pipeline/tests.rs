@@ -81,6 +81,23 @@ fn stall_moves_the_packages_without_a_guarantee_and_duplicates_count_once() {
 }
 
 #[test]
+fn child_for_another_group_waits_for_the_guarantee_of_its_parent() {
+    for core in [HOME, FALLBACK] {
+        let mut pipeline = create_pipeline();
+        match core {
+            HOME => pipeline.handle_rotation(),
+            _ => pipeline.set_core(core),
+        }
+        pipeline.add_block(true);
+        assert_eq!(pipeline.poll_action(), None);
+        pipeline.handle_guarantee(to_hash(30), to_root(3));
+        issue_package(&mut pipeline, 40, core, Some(Direct(to_root(3))));
+        pipeline.add_block(true);
+        issue_package(&mut pipeline, 50, core, Some(Indirect(to_hash(40))));
+    }
+}
+
+#[test]
 fn return_to_a_core_issues_no_further_package() {
     let mut pipeline = create_pipeline();
     pipeline.set_core(FALLBACK);

@@ -13,6 +13,9 @@ use super::{CATCH_UP_SLOTS, Entry, EntryId, Queue, SCATTER_QUANTA};
 /// A package that takes no more quanta than this, its wait included, is never deferred. The third
 /// report then costs no deadline, and shortens the scatter.
 const MAX_REDUNDANT_QUANTA: u32 = 2;
+/// An unfinished job has run exactly as long as the member that has signed. Without a margin the two
+/// forecasts tie, and the slower member may repeat each of the faster one's packages.
+const LOWER_BOUND_MARGIN_DIVISOR: u32 = 16;
 
 /// The `run_time` that a builder's next job should have on this validator.
 #[derive(Clone, Copy, Default)]
@@ -43,7 +46,8 @@ impl Queue {
     /// Makes the `run_time` of `id` its builder's forecast.
     pub(super) fn record_forecast(&mut self, id: EntryId, is_lower_bound: bool) {
         let entry = &self.entries[&id];
-        self.last_forecast = Forecast { job_time: entry.run_time, is_lower_bound };
+        let margin = entry.run_time * u32::from(is_lower_bound) / LOWER_BOUND_MARGIN_DIVISOR;
+        self.last_forecast = Forecast { job_time: entry.run_time + margin, is_lower_bound };
         self.accounts.entry(entry.claim.account).or_default().forecast = self.last_forecast;
     }
 

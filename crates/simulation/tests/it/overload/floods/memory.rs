@@ -1,6 +1,7 @@
 //! Floods each stream kind that is open to any key with its longest requests and with valid ones, and
 //! measures the heap. The limits are those of `docs/protocol.md`.
 
+use coreguard_ledger::{Position, Read, ReadQuery, Request};
 use coreguard_protocol::{
     Reason, VerifiedGuarantee,
     codec::Encode,
@@ -45,7 +46,6 @@ impl Target {
         vec![match stream_kind {
             kind::GET_NODE_STATUS
             | kind::GET_NETWORK_TIME
-            | kind::GET_RETENTION_TIME
             | kind::GET_CUSTODY_STATUS
             | kind::GET_REPAIR_STATUS
             | kind::CHECK_MAY_STOP
@@ -59,7 +59,14 @@ impl Target {
                     package.signed.encoded.to_vec(),
                 ];
             }
-            kind::WATCH_PACKAGE => package.hash().encode(),
+            kind::SUBMIT_DIRECT => {
+                let parents = vec![guarantee.guarantee().clone()];
+                return vec![
+                    (core, parents, None::<u16>, false).encode(),
+                    package.signed.encoded.to_vec(),
+                ];
+            }
+            kind::WATCH_PACKAGE | kind::AGGREGATE_ASSURANCES => package.hash().encode(),
             kind::GET_REPORT | kind::GET_ASSURANCE => guarantee.report_hash().encode(),
             kind::GET_BUNDLE_SHARD => shard.encode(),
             kind::GET_SEGMENT_SHARDS
@@ -74,25 +81,24 @@ impl Target {
             kind::LIST_GUARANTEES => {
                 ListRequest { first_slot: 0, end_slot: 100, core: None, after: None }.encode()
             }
-            kind::GET_SEAL => (0..8_u32, vec![core], [0_u8; 32]).encode(),
-            kind::GET_SLOT_LISTS => (vec![core], vec![position.anchor_slot]).encode(),
-            kind::CHECK_SHARDS | kind::CHECK_CERTIFIED => position.encode(),
+            kind::CHECK_SHARDS => position.encode(),
             kind::CHECK_REPEATED_HASHES => (position.anchor_slot, package.hash()).encode(),
             kind::FIND_DELETED_EXPORTER => [0_u8; 32].encode(),
             kind::CONFIRM_HOLDINGS => (position, position, vec![core], [0_u8; 32]).encode(),
             kind::CONFIRM_HANDOVER => (0_u16, vec![position]).encode(),
             kind::FINISH_HANDOVER => ([0_u8; 32], 0_u32).encode(),
             kind::EXCHANGE_ADDRESSES => (None::<()>, Some([0_u8; 32])).encode(),
+            kind::LEDGER => {
+                let (min_position, query) = (Position::default(), ReadQuery::Keys);
+                Request::Read(Read { min_position, wait_ms: 0, query }).encode()
+            }
             kind::GET_CORE_QUEUE => core.encode(),
             kind::GET_BUDGET_USE => (core, [0_u8; 32]).encode(),
             kind::GET_GUARANTOR_LOAD => vec![0; 32],
             kind::GET_LOTTERY_STATUS => None::<u32>.encode(),
-            kind::GET_SCHEDULE | kind::GET_PROPOSAL => 0_u32.encode(),
+            kind::GET_SCHEDULE => 0_u32.encode(),
             kind::GET_SCHEDULE_RANGE => (0_u32, 0_u32, u32::MAX).encode(),
             kind::OFFER_SCHEDULE => cluster.schedule.get_records(0, 1).encode(),
-            kind::OFFER_PROPOSAL => {
-                (0_u64, cluster.schedule.get_last_record(), [0_u8; 64]).encode()
-            }
             _ => panic!(
                 "CE {stream_kind} is open to any key, so build_request needs a request for it"
             ),
@@ -151,7 +157,7 @@ fn check_each_kind(
             }
         }
     });
-    assert!(kinds.len() >= 40, "{kinds:?}");
+    assert!(kinds.len() >= 39, "{kinds:?}");
     for stream_kind in kinds {
         run_with(ClusterConfig::new(1, 6), async |cluster| {
             println!("CE {stream_kind}");
@@ -187,7 +193,6 @@ fn valid_requests_of_every_kind_are_cancelled_and_unread_within_the_reply_limit(
         let result = exchange_unframed(&target.reader, 0, stream_kind, request.clone()).await;
         let expected = match stream_kind {
             kind::GET_LOTTERY_STATUS => Some(Reason::NoLottery),
-            kind::OFFER_PROPOSAL => Some(Reason::Unauthorized),
             kind::FINISH_HANDOVER => Some(Reason::Forbidden),
             _ => None,
         };

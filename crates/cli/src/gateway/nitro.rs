@@ -1,0 +1,186 @@
+//! The JSON-RPC methods of Arbitrum Nitro's `daprovider/daclient`.
+
+use std::time::{Duration, Instant};
+
+use base64::{Engine, prelude::BASE64_STANDARD};
+use bytes::Bytes;
+use coreguard_client::PackageBuilder;
+use coreguard_evm::hash_keccak;
+use coreguard_runtime::{Pool, run_blocking};
+use hyper::{StatusCode, body::Incoming};
+use serde_json::{Map, Value, json};
+
+use super::{
+    Failure, Gateway, commitment::PREFIX, failure::INVALID_STATUS, operation::Permit,
+    reader::parse_commitment,
+};
+use crate::http::{Response, build_response};
+
+/// Five big-endian integers precede the certificate in a sequencer message.
+const HEADER_LEN: usize = 40;
+/// `arbutil.DACertificatePreimageType`.
+const PREIMAGE_TYPE: &str = "3";
+/// What a request may have besides its hexadecimal message.
+const MAX_ENVELOPE_LEN: usize = 4_096;
+
+// Nitro searches an error's message for these.
+const INVALID_CERTIFICATE: &str = "certificate validation failed";
+const FALLBACK_REQUESTED: &str = "DA provider requests fallback to next writer";
+const MESSAGE_TOO_LARGE: &str = "message too large for current DA backend";
+
+const PARSE_ERROR: i32 = -32_700;
+const INVALID_REQUEST: i32 = -32_600;
+const METHOD_NOT_FOUND: i32 = -32_601;
+const INVALID_PARAMS: i32 = -32_602;
+const SERVER_ERROR: i32 = -32_000;
+
+/// A code and a message.
+type RpcError = (i32, String);
+
+/// Which fields a recovery returns.
+#[derive(Clone, Copy)]
+struct Fields {
+    has_payload: bool,
+    has_preimages: bool,
+}
+
+enum Call {
+    GetSupportedHeaderBytes,
+    GetMaxMessageSize,
+    Store(Bytes),
+    /// It has the sequencer message.
+    Recover(Bytes, Fields),
+}
+
+/// Returns the request's ID, and its call.
+fn parse_request(body: &[u8]) -> (Value, Result<Call, RpcError>) {
+    match serde_json::from_slice::<Value>(body) {
+        Ok(request) => (request["id"].clone(), parse_call(&request)),
+        Err(error) => (Value::Null, Err((PARSE_ERROR, format!("the body is not JSON: {error}")))),
+    }
+}
+
+fn parse_call(request: &Value) -> Result<Call, RpcError> {
+    let decode_parameter = |index: usize| {
+        let digits = request["params"][index].as_str().and_then(|text| text.strip_prefix("0x"));
+        digits.and_then(|digits| hex::decode(digits).ok()).map(Bytes::from).ok_or_else(|| {
+            (INVALID_PARAMS, format!("parameter {index} must be 0x and hexadecimal bytes"))
+        })
+    };
+    let parse_recovery = |has_payload, has_preimages| {
+        Ok(Call::Recover(decode_parameter(2)?, Fields { has_payload, has_preimages }))
+    };
+    let method = request["method"].as_str();
+    match method.ok_or((INVALID_REQUEST, "the body must be one call with a method".into()))? {
+        "daprovider_getSupportedHeaderBytes" => Ok(Call::GetSupportedHeaderBytes),
+        "daprovider_getMaxMessageSize" => Ok(Call::GetMaxMessageSize),
+        // Its second parameter asks for a retention, which only the network sets.
+        "daprovider_store" => decode_parameter(0).map(Call::Store),
+        "daprovider_recoverPayload" => parse_recovery(true, false),
+        "daprovider_collectPreimages" => parse_recovery(false, true),
+        "daprovider_recoverPayloadAndPreimages" => parse_recovery(true, true),
+        _ => Err((
+            METHOD_NOT_FOUND,
+            "the method is unknown; this gateway serves neither fraud proofs nor data streaming"
+                .into(),
+        )),
+    }
+}
+
+/// Prefixes the text that Nitro matches for the status of `failure`, if `texts` has one.
+fn convert_failure(failure: Failure, texts: &[(StatusCode, &str)]) -> RpcError {
+    match texts.iter().find(|(status, _)| *status == failure.status) {
+        Some((_, text)) => (SERVER_ERROR, format!("{text}: {}", failure.message)),
+        None => (SERVER_ERROR, failure.message),
+    }
+}
+
+fn convert_store_failure(failure: Failure) -> RpcError {
+    let texts = [
+        (StatusCode::PAYLOAD_TOO_LARGE, MESSAGE_TOO_LARGE),
+        (StatusCode::SERVICE_UNAVAILABLE, FALLBACK_REQUESTED),
+    ];
+    convert_failure(failure, &texts)
+}
+
+impl Gateway {
+    pub(super) async fn handle_nitro(&self, body: Incoming) -> Response {
+        let start_time = Instant::now();
+        let max_len = 2 * PackageBuilder::max_file_len() + MAX_ENVELOPE_LEN;
+        let (id, result) = match self.receive_body(body, max_len).await {
+            Ok((body, permit)) => {
+                let (id, call) = run_blocking(Pool::Short, move || parse_request(&body)).await;
+                (id, async { self.run_call(call?, permit, start_time).await }.await)
+            }
+            Err(failure) => (Value::Null, Err(convert_store_failure(failure))),
+        };
+        let encode_reply = move || {
+            let mut reply = json!({"jsonrpc": "2.0", "id": id});
+            match result {
+                Ok(result) => reply["result"] = result,
+                Err((code, message)) => reply["error"] = json!({"code": code, "message": message}),
+            }
+            reply.to_string()
+        };
+        let body = run_blocking(Pool::Short, encode_reply).await;
+        build_response(StatusCode::OK, "application/json", body.into())
+    }
+
+    async fn run_call(
+        &self,
+        call: Call,
+        permit: Permit,
+        start_time: Instant,
+    ) -> Result<Value, RpcError> {
+        match call {
+            Call::GetSupportedHeaderBytes => {
+                Ok(json!({"headerBytes": format!("0x{:02x}", PREFIX[0])}))
+            }
+            // After `MESSAGE_TOO_LARGE`, Nitro asks again and rebuilds its batch at once.
+            Call::GetMaxMessageSize => {
+                let batcher = self.get_batcher().map_err(convert_store_failure)?;
+                Ok(json!({"maxSize": batcher.publisher.fetch_limits().await.max_input_len}))
+            }
+            Call::Store(message) => {
+                let result =
+                    async { self.put_input(self.get_batcher()?, message, permit).await }.await;
+                self.puts.record_result(start_time, &result);
+                let certificate = hex::encode(result.map_err(convert_store_failure)?);
+                Ok(json!({"serialized-da-cert": format!("0x{certificate}")}))
+            }
+            Call::Recover(message, fields) => {
+                drop(permit);
+                let result = self.recover_batch(message, fields).await;
+                self.gets.record_result(start_time, &result);
+                result.map_err(|failure| {
+                    convert_failure(failure, &[(INVALID_STATUS, INVALID_CERTIFICATE)])
+                })
+            }
+        }
+    }
+
+    async fn recover_batch(&self, message: Bytes, fields: Fields) -> Result<Value, Failure> {
+        if message.len() <= HEADER_LEN {
+            return Err(Failure::from_bad_request("the sequencer message has no certificate"));
+        }
+        // The header's second integer, `MaxTimestamp`, is the time of inclusion and a fixed margin.
+        let max_time = Duration::from_secs(u64::from_be_bytes(message.as_chunks().0[1]));
+        let (certificate, strict_time) =
+            (message.slice(HEADER_LEN..), self.select_strict_time(max_time));
+        let commitment = parse_commitment(&self.client, &certificate, strict_time)?;
+        let payload =
+            self.get_input(commitment, 0..commitment.get_input_len(), strict_time).await?;
+        let encode_result = move || {
+            let (payload, mut result) = (BASE64_STANDARD.encode(payload), Map::new());
+            if fields.has_preimages {
+                let hash = format!("0x{}", hex::encode(hash_keccak(&certificate)));
+                result.insert("Preimages".into(), json!({PREIMAGE_TYPE: {hash: payload}}));
+            }
+            if fields.has_payload {
+                result.insert("Payload".into(), payload.into());
+            }
+            result.into()
+        };
+        Ok(run_blocking(Pool::Short, encode_result).await)
+    }
+}

@@ -1,0 +1,320 @@
+//! Follows the final order: each certified report of some cores once, in the same order everywhere.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+use coreguard_ledger::{
+    CoreEvents, Entry, Event, EventKind, Height, MAX_READ_RANGES, Position, RangeStart, ReadQuery,
+};
+use coreguard_network::TrafficClass;
+use coreguard_protocol::{
+    CoreIndex, Slot, VerifiedGuarantee,
+    messages::{GuaranteeKey, GuaranteeLookup},
+};
+use coreguard_request::{methods::FindGuarantees, start_call};
+use coreguard_runtime::{Pool, run_blocking};
+use tokio::time::{sleep, timeout};
+
+use super::{
+    cursor::LedgerCursor,
+    events::create_batches,
+    head::increase_wait,
+    merge::{Continuity, EventMerger, Step, get_start_tree},
+};
+use crate::{Client, Error};
+
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+/// The guarantees of one request, of up to 50 KB each.
+const MAX_GUARANTEE_COUNT: usize = 64;
+const GUARANTEES_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// A certified package, and its position in the final order.
+#[derive(Clone, Debug)]
+pub struct FinalPackage {
+    /// The report that was certified.
+    pub guarantee: VerifiedGuarantee,
+    /// The block that has certified it.
+    pub height: Height,
+    /// Its index among that block's certifications of all cores.
+    pub index: u32,
+}
+
+/// The certified packages that a [`LedgerCursor`] selects. See [`Client::follow_ledger`].
+pub struct LedgerFollower {
+    client: Client,
+    cursor: LedgerCursor,
+    merger: EventMerger,
+    /// The events after the cursor, in the final order. Pages are fetched only while it is empty.
+    steps: VecDeque<Step>,
+    /// Those of some of `steps`.
+    guarantees: BTreeMap<Entry, VerifiedGuarantee>,
+    /// How long a validator may wait for the next head. It grows in a halt.
+    wait: Duration,
+}
+
+impl Client {
+    /// Returns a follower of the final order that continues after `cursor`.
+    pub fn follow_ledger(&self, cursor: LedgerCursor) -> Result<LedgerFollower, Error> {
+        if cursor.network_id != self.network().id() {
+            return Err(Error::ForeignCursor);
+        }
+        let cores = &cursor.filter().cores;
+        cores.iter().try_for_each(|&core| self.check_core(core))?;
+        Ok(LedgerFollower {
+            client: self.clone(),
+            merger: EventMerger::new(
+                cores.iter().map(|&core| (core, cursor.trees.get(&core).copied())),
+            ),
+            cursor,
+            steps: VecDeque::new(),
+            guarantees: BTreeMap::new(),
+            wait: self.get_first_wait(),
+        })
+    }
+
+    /// Returns the guarantees that the preferred validator has of `entries`.
+    async fn request_guarantees(&self, entries: &[Entry]) -> Option<Vec<VerifiedGuarantee>> {
+        let keys =
+            entries.iter().map(|entry| GuaranteeKey::Report(entry.report_hash.into())).collect();
+        let (peer, mut found) = (self.ledger.get_preferred_peer()?, Vec::new());
+        let receive = async {
+            let replies =
+                start_call::<FindGuarantees>(&self.endpoint, &peer, TrafficClass::Reads, &keys);
+            let mut replies = replies.await.ok()?;
+            for _ in entries {
+                if let GuaranteeLookup::Found(guarantees) =
+                    replies.receive(usize::MAX).await.ok()?
+                {
+                    found.extend(guarantees.into_iter().next());
+                }
+            }
+            replies.receive_end().await.ok()
+        };
+        let _ = timeout(GUARANTEES_TIMEOUT, receive).await;
+        let first_slot = entries.iter().map(|entry| entry.anchor_slot).min()?;
+        // The local clock may be behind the head's, and a guarantee's slot follows its anchor.
+        let (parameters, head) = (self.parameters(), self.get_ledger_head()?);
+        let head_slot = parameters.get_slot(Duration::from_millis(head.time_ms));
+        let epochs = parameters.get_epoch_range(first_slot..=head_slot);
+        let epochs = epochs.start..epochs.end.min(head.schedule_end_epoch);
+        Box::pin(self.fetch_epochs(epochs)).await.ok()?;
+        let schedule = self.schedule.clone();
+        let verify = move || VerifiedGuarantee::verify_all(&*schedule, found);
+        Some(run_blocking(Pool::Short, verify).await.into_iter().flatten().collect())
+    }
+}
+
+impl LedgerFollower {
+    /// Returns the position after the last package that was returned. To apply each package exactly
+    /// once, save it atomically with the effects of that package.
+    pub fn cursor(&self) -> &LedgerCursor {
+        &self.cursor
+    }
+
+    /// Waits for the next package of the final order, in which an importer can precede its exporter.
+    /// It is cancel-safe.
+    ///
+    /// Network failures are logged and retried. The only errors are [`Error::ExpiredLedgerCursor`] and
+    /// [`Error::LedgerFork`].
+    pub async fn next_package(&mut self) -> Result<FinalPackage, Error> {
+        loop {
+            if let Some(package) = self.advance_cursor().await? {
+                return Ok(package);
+            }
+        }
+    }
+
+    /// As [`Self::next_package`], but returns `None` when the cursor has moved without a package.
+    pub async fn advance_cursor(&mut self) -> Result<Option<FinalPackage>, Error> {
+        loop {
+            let Some(Event { entry, height, index, .. }) = self.find_selected_event().await? else {
+                return Ok(None);
+            };
+            if let Some(guarantee) = self.guarantees.remove(&entry) {
+                self.pass_step();
+                self.cursor.is_start_open = false;
+                let is_match = self.cursor.filter().is_match(&guarantee);
+                return Ok(is_match.then_some(FinalPackage { guarantee, height, index }));
+            }
+            Box::pin(self.fetch_guarantees(entry)).await;
+        }
+    }
+
+    /// As [`Self::next_package`], but returns only the certification. It fetches no guarantee, so it
+    /// returns the packages of every builder.
+    pub async fn next_event(&mut self) -> Result<Event, Error> {
+        loop {
+            if let Some(event) = self.find_selected_event().await? {
+                self.guarantees.remove(&event.entry);
+                self.pass_step();
+                self.cursor.is_start_open = false;
+                return Ok(event);
+            }
+        }
+    }
+
+    fn is_selected(&self, event: &Event) -> bool {
+        event.kind == EventKind::Certified && event.entry.anchor_slot >= self.cursor.first_slot
+    }
+
+    fn pass_step(&mut self) {
+        if let Some(Step { event, tree, position }) = self.steps.pop_front() {
+            self.cursor.trees.insert(event.entry.core, tree);
+            self.cursor.position = self.cursor.position.max(position);
+        }
+    }
+
+    /// Returns the first slot that the client's head retains whole, and raises an open start to it.
+    fn update_start(&mut self) -> Slot {
+        let first_retained =
+            self.client.get_ledger_head().map_or(0, |head| head.get_complete_start());
+        if self.cursor.is_start_open {
+            self.cursor.first_slot = self.cursor.first_slot.max(first_retained);
+        }
+        first_retained
+    }
+
+    fn create_expiry_error(&self, oldest_retained: Slot) -> Error {
+        let mut next_cursor = Box::new(self.cursor.clone());
+        next_cursor.is_start_open = true;
+        Error::ExpiredLedgerCursor { oldest_retained, next_cursor }
+    }
+
+    /// Returns the next selected event without passing it, or `None` if the cursor has moved and
+    /// there is none yet.
+    async fn find_selected_event(&mut self) -> Result<Option<Event>, Error> {
+        let (mut has_moved, mut retry_delay) = (false, RETRY_DELAY);
+        loop {
+            let first_retained = self.update_start();
+            self.steps.extend(std::iter::from_fn(|| self.merger.pop_step()));
+            while let Some(&Step { event, .. }) = self.steps.front() {
+                if !self.is_selected(&event) {
+                    self.guarantees.remove(&event.entry);
+                    self.pass_step();
+                    has_moved = true;
+                } else if event.entry.anchor_slot < first_retained
+                    && !self.guarantees.contains_key(&event.entry)
+                {
+                    return Err(self.create_expiry_error(first_retained));
+                } else {
+                    return Ok(Some(event));
+                }
+            }
+            let (starts, after) = self.merger.plan_read(self.cursor.first_slot);
+            // From the head on, no package may expire unseen.
+            has_moved |= after.is_some() && std::mem::take(&mut self.cursor.is_start_open);
+            if has_moved {
+                return Ok(None);
+            }
+            match Box::pin(self.fetch_pages(&starts, after)).await {
+                Ok(pages) => has_moved = self.add_pages(&starts, pages)?,
+                Err(error) => {
+                    tracing::warn!(%error, "cannot read the ledger; retrying");
+                    self.client.ledger.forget_preferred_peer();
+                    Box::pin(self.client.sync_clock()).await;
+                    sleep(self.client.draw_duration(retry_delay / 2..=retry_delay)).await;
+                    retry_delay = increase_wait(retry_delay);
+                }
+            }
+        }
+    }
+
+    /// Returns a page for each of `starts`, or none if the caller should plan again.
+    async fn fetch_pages(
+        &mut self,
+        starts: &[(CoreIndex, RangeStart)],
+        after: Option<Position>,
+    ) -> Result<Vec<CoreEvents>, Error> {
+        let client = &self.client;
+        let has_later_head =
+            |after| client.get_ledger_head().is_some_and(|head| head.get_position() > after);
+        match after {
+            None if starts.is_empty() => std::future::pending().await,
+            None if client.get_ledger_head().is_none() => {
+                // The first head determines an open start.
+                client.refresh_ledger_head().await?;
+                return Ok(Vec::new());
+            }
+            None => _ = client.refresh_ledger_head().await?,
+            Some(after) if has_later_head(after) => {}
+            Some(after) if starts.len() > MAX_READ_RANGES => {
+                _ = client.wait_for_ledger_head(after).await
+            }
+            Some(after) => {
+                let queries = create_batches(starts, Slot::MAX).remove(0);
+                let query = ReadQuery::Ranges(queries.clone());
+                let Some((header, answer)) = client.poll_ledger(after, self.wait, &query).await
+                else {
+                    self.wait = increase_wait(self.wait);
+                    return Ok(Vec::new());
+                };
+                self.wait = client.get_first_wait();
+                return Ok(client.verify_ranges(&header, &queries, answer).unwrap_or_default());
+            }
+        }
+        self.wait = client.get_first_wait();
+        client.fetch_event_pages(self.cursor.position, starts, Slot::MAX).await
+    }
+
+    /// Returns whether the cursor has moved.
+    fn add_pages(
+        &mut self,
+        starts: &[(CoreIndex, RangeStart)],
+        pages: Vec<CoreEvents>,
+    ) -> Result<bool, Error> {
+        let (first_retained, mut has_moved) = (self.update_start(), false);
+        if !self.merger.has_started() && self.cursor.first_slot < first_retained {
+            return Err(self.create_expiry_error(first_retained));
+        }
+        for (&(core, _), page) in starts.iter().zip(pages) {
+            let continuity = self.merger.check_page(core, &page);
+            let is_early =
+                |event: &Event| event.get_slot(self.client.parameters()) < self.cursor.first_slot;
+            match continuity {
+                Continuity::Extends => {}
+                Continuity::Forks => {
+                    return Err(Error::LedgerFork { core, height: page.header.height });
+                }
+                Continuity::Skips if !page.range.events.first().is_some_and(is_early) => {
+                    return Err(self.create_expiry_error(first_retained));
+                }
+                Continuity::Starts | Continuity::Skips => {
+                    self.cursor.trees.insert(core, get_start_tree(&page));
+                    self.cursor.position = self.cursor.position.max(page.header.get_position());
+                    has_moved = true;
+                }
+            }
+            self.merger.add_page(core, &page);
+        }
+        Ok(has_moved)
+    }
+
+    /// Tries once to fetch the guarantee of `first`, with those of the next selected events.
+    async fn fetch_guarantees(&mut self, first: Entry) {
+        let selected =
+            self.steps.iter().map(|step| &step.event).filter(|event| self.is_selected(event));
+        let missing =
+            selected.map(|event| event.entry).filter(|entry| !self.guarantees.contains_key(entry));
+        let (client, entries) = (&self.client, Vec::from_iter(missing.take(MAX_GUARANTEE_COUNT)));
+        let mut found = client.request_guarantees(&entries).await.unwrap_or_default();
+        if !found.iter().any(|guarantee| Entry::from(guarantee) == first) {
+            client.ledger.forget_preferred_peer();
+            // A slow clock selects validators that may have been replaced.
+            client.sync_clock().await;
+            let keys = [GuaranteeKey::Report(first.report_hash.into())];
+            match client.recovery.find_guarantees(&keys, TrafficClass::Reads).await {
+                Ok(guarantees) if !guarantees[0].is_empty() => found.extend(guarantees.concat()),
+                result => {
+                    tracing::warn!(error = ?result.err(), "cannot fetch a certified report; retrying");
+                    sleep(RETRY_DELAY).await;
+                }
+            }
+            // It selects another validator, and shows whether the report has expired.
+            let _ = client.sample_ledger_heads().await;
+        }
+        let found = found.into_iter().map(|guarantee| (Entry::from(&guarantee), guarantee));
+        self.guarantees.extend(found.filter(|(entry, _)| entries.contains(entry)));
+    }
+}

@@ -1,0 +1,28 @@
+//! Reads the ledger through any one validator, and verifies all of it.
+//!
+//! | Module | Duty |
+//! |---|---|
+//! | `head` | Decides which headers to trust, and keeps the latest |
+//! | `request` | Asks one validator after another until a reply verifies |
+//! | `events` | Ranges of events, the events of anchor slots, and the verdict on a package |
+//! | `certification` | The wait for one entry's certification |
+//! | `follower`, `merge`, `cursor` | The final order |
+//! | `proof` | Finality proofs |
+//! | `evm` | Heads, voters and proofs for a contract |
+
+mod certification;
+mod cursor;
+mod events;
+mod evm;
+mod follower;
+mod head;
+mod merge;
+mod proof;
+mod request;
+
+pub(crate) use self::head::LedgerCache;
+pub use self::{
+    cursor::LedgerCursor,
+    events::{ProvenSlots, Verdict},
+    follower::{FinalPackage, LedgerFollower},
+};

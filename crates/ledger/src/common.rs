@@ -1,0 +1,91 @@
+//! Finds one statement that a quorum can sign although their own statements all differ.
+//!
+//! Shards that arrive late cause that, and so do guarantors that send each report to other voters. A quorum's own statements then need
+//! single signatures, which delay the block or exceed it. A weaker statement is always safe to sign.
+
+use std::collections::BTreeSet;
+
+use itertools::Itertools;
+
+use crate::{Claim, State, Statement, statement::Tally};
+
+/// If entries of more cores would be left out a second time, the cause is neither a flood nor late
+/// shards, and single signatures decide more.
+const MAX_DEFERRED_CORE_COUNT: usize = 8;
+/// New entries of one part in this many of the cores may be left out. They then wait for one block,
+/// which is no longer than the leader would take to send all single signatures to every voter.
+const DEFERRED_CORES_DIVISOR: usize = 2;
+/// One in this many of the voters beyond a quorum may fail to sign.
+const RESERVE_DIVISOR: usize = 8;
+
+/// One claim or one core's seal, with the indices of the statements that do not make it.
+struct Part {
+    core: usize,
+    /// The index of the listed entry, unless it is the seal.
+    entry_index: Option<usize>,
+    dissenters: Vec<usize>,
+}
+
+/// Returns a statement that a quorum of `statements` implies, each of which has its voter count. It
+/// favours the cores on which voters agree most. Returns `None` if it would delay too many cores.
+pub(crate) fn find_common_statement(
+    state: &State,
+    statements: &[(&Statement, usize)],
+) -> Option<Statement> {
+    let (listed, parameters) = (state.get_listed_entries(), state.parameters());
+    let core_count = usize::from(parameters.core_count());
+    let tally =
+        Tally::new(statements.iter().copied(), parameters, listed.len(), state.get_settled_end());
+    let claim_parts =
+        listed.iter().enumerate().map(|(index, entry)| (entry.core.into(), Some(index)));
+    let mut parts = Vec::from_iter(
+        (claim_parts.chain((0..core_count).map(|core| (core, None))))
+            .map(|(core, entry_index)| Part { core, entry_index, dissenters: Vec::new() }),
+    );
+    let mut core_dissent_counts = vec![0; core_count];
+    for (index, (statement, voter_count)) in statements.iter().enumerate() {
+        let claims = statement.claims.iterate_values().zip(&tally.claims);
+        let dissents = (claims
+            .map(|(claim, &decision)| decision != Claim::Unknown && claim != decision))
+        .chain(statement.lagging_cores.iterate_values());
+        for (part, _) in parts.iter_mut().zip(dissents).filter(|(_, is_dissent)| *is_dissent) {
+            part.dissenters.push(index);
+            core_dissent_counts[part.core] += voter_count;
+        }
+    }
+    parts.sort_by_key(|part| (core_dissent_counts[part.core], part.dissenters.len()));
+
+    let mut support_counts = Vec::from_iter(statements.iter().map(|&(_, count)| count));
+    let surplus = support_counts.iter().sum::<usize>().checked_sub(parameters.quorum())?;
+    let mut spare_count = surplus - surplus.div_ceil(RESERVE_DIVISOR);
+    let (mut claims, mut lagging_cores) = (tally.claims, vec![false; core_count]);
+    // By the entries' retry count.
+    let mut deferred_cores = [BTreeSet::new(), BTreeSet::new()];
+    for Part { core, entry_index, dissenters } in parts {
+        let lost_count: usize = dissenters.iter().map(|&index| support_counts[index]).sum();
+        if lost_count <= spare_count {
+            spare_count -= lost_count;
+            dissenters.into_iter().for_each(|index| support_counts[index] = 0);
+        } else if let Some(index) = entry_index {
+            claims[index] = Claim::Unknown;
+            if let Some(retry_count @ ..=1) = state.get_retry_count(&listed[index]) {
+                deferred_cores[usize::from(retry_count)].insert(core);
+            }
+        } else {
+            lagging_cores[core] = true;
+        }
+    }
+    let supporters = support_counts.iter().positions(|&count| count > 0).map(|i| statements[i].0);
+    let has_deleted = supporters.clone().all(|each| each.has_deleted);
+    let lagging = supporters.filter(|each| each.lagging_cores.iterate_values().contains(&true));
+    let [new_count, retried_count] = deferred_cores.map(|cores| cores.len());
+    let is_acceptable = new_count
+        <= MAX_DEFERRED_CORE_COUNT.max(core_count / DEFERRED_CORES_DIVISOR)
+        && retried_count <= MAX_DEFERRED_CORE_COUNT;
+    is_acceptable.then(|| Statement {
+        claims: claims.into_iter().collect(),
+        lagging_cores: lagging_cores.into_iter().collect(),
+        sealed_end: lagging.map(|each| each.sealed_end).min().unwrap_or(state.get_settled_end()),
+        has_deleted,
+    })
+}

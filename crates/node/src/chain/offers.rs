@@ -1,0 +1,42 @@
+//! The records that the authority has offered, and that no block has made final yet.
+//!
+//! They are only in memory, since the authority repeats its offer.
+
+use coreguard_protocol::{EpochIndex, RecordList, ScheduleError, SignedRecord, Slot};
+use tokio::sync::watch;
+
+use super::Chain;
+
+/// Verified consecutive records, of which the first followed the schedule when they were offered.
+pub type Offers = watch::Sender<Vec<SignedRecord>>;
+
+impl Chain {
+    /// Keeps the new records of `offered` for a block, in place of an earlier offer. It blocks.
+    pub(super) fn add_offer(&self, offered: RecordList) -> Result<(), ScheduleError> {
+        let extended = self.schedule.as_ref().clone();
+        let end_epoch = extended.end_epoch();
+        if extended.extend(offered.clone())? > 0 {
+            let is_new = |signed: &SignedRecord| signed.record.first_epoch >= end_epoch;
+            self.offers.send_replace(offered.0.into_iter().filter(is_new).collect());
+        }
+        Ok(())
+    }
+
+    /// Returns whether the schedule or the offered records reach `slot`.
+    pub fn is_covered_or_offered(&self, slot: Slot) -> bool {
+        let offered_end =
+            self.offers.borrow().last().map_or(0, |signed| signed.record.epochs().end);
+        self.parameters().get_epoch_index(slot) < offered_end.max(self.schedule.end_epoch())
+    }
+
+    /// Returns up to `max_count` records from `first_epoch` on, which are the schedule's if it has any,
+    /// and otherwise the offered ones.
+    pub fn list_next_records(&self, first_epoch: EpochIndex, max_count: usize) -> RecordList {
+        if first_epoch < self.schedule.end_epoch() {
+            return self.schedule.get_records(first_epoch, max_count);
+        }
+        let offers = self.offers.borrow();
+        let next = offers.iter().skip_while(|signed| signed.record.first_epoch != first_epoch);
+        RecordList(next.take(max_count).cloned().collect())
+    }
+}

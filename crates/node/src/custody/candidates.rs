@@ -1,0 +1,406 @@
+//! Admits uncertified reports to the store, so that their shards are repaired.
+//!
+//! A *candidate* is an absent report that may have a receipt: a pending entry of a closed slot, or a
+//! report that a peer lists in an open one. A past group can sign at any time, so it is stored only
+//! if more than a third hold it, of which one is correct, and only within its group's quota. A pending
+//! report stays a candidate while it is stored but unclaimed.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use coreguard_ledger::{Entry, Status};
+use coreguard_protocol::{
+    ChainView, Parameters, PeerDetails, Reason, Slot, Tenure, VerifiedGuarantee,
+    list_tenures_since,
+    messages::{GuaranteeKey, ListPosition, MAX_REQUESTED_POSITIONS},
+};
+use coreguard_request::{Decision, Fanout};
+use coreguard_runtime::{Pool, run_blocking};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+
+use super::{
+    Origin, Synchronizer, adoption::get_position, quota::get_group_quota,
+    synchronizer::CONCURRENT_QUERY_COUNT,
+};
+use crate::request::RequestError;
+
+/// Further ones are found again by the sweep of the events, or certified without this validator.
+const MAX_CANDIDATE_COUNT: usize = 65_536;
+/// The delay between the polls for one candidate doubles from one slot to this many.
+const MAX_RETRY_SLOTS: Slot = 16;
+/// Faulty leaders can add candidates to every block. So a poll that admits none is followed by a pause
+/// of one sweep interval over this divisor, which is 16 slots at 1,023 validators.
+const PAUSE_DIVISOR: u32 = 8;
+
+#[derive(Default)]
+pub struct Candidates(Mutex<Table>);
+
+#[derive(Default)]
+struct Table {
+    entries: BTreeMap<Entry, Candidate>,
+    /// The number of `entries` with each key.
+    key_counts: BTreeMap<GuaranteeKey, usize>,
+    /// The first anchor slot of a candidate that did not fit.
+    overflow_start: Option<Slot>,
+}
+
+struct Candidate {
+    /// The event that has left it pending, unless a listing has shown it.
+    event_index: Option<u64>,
+    /// `None` before its first poll.
+    retry: Option<(Instant, Slot)>,
+    /// Whether its group's quota has refused it although a predecessor holds it.
+    is_over_quota: bool,
+    /// Whether its slot is complete without it, because two thirds deny it or the quota refuses it.
+    is_dispensable: bool,
+}
+
+fn list_keys(entry: &Entry) -> [GuaranteeKey; 3] {
+    [
+        GuaranteeKey::Report(entry.report_hash.into()),
+        GuaranteeKey::Package(entry.package_hash.into()),
+        GuaranteeKey::SegmentsRoot(entry.segments_root.into()),
+    ]
+}
+
+impl Candidates {
+    /// Returns whether a candidate has `key`, which then must not be called unknown.
+    pub fn has_key(&self, key: GuaranteeKey) -> bool {
+        self.0.lock().key_counts.contains_key(&key)
+    }
+
+    /// Returns whether `position` is a candidate that the quota has not refused, or may be one that did
+    /// not fit.
+    pub(super) fn is_within_quota(&self, position: ListPosition) -> bool {
+        let table = self.0.lock();
+        let is_match = |(entry, each): (&Entry, &Candidate)| {
+            get_position(entry) == position && !each.is_over_quota
+        };
+        table.key_counts.contains_key(&GuaranteeKey::Report(position.report_hash))
+            && table.entries.iter().any(is_match)
+            || table.overflow_start.is_some_and(|start| start <= position.anchor_slot)
+    }
+
+    /// Returns the first anchor slot with a candidate that may still have to be stored.
+    pub(super) fn find_first_needed(&self) -> Option<Slot> {
+        let table = self.0.lock();
+        let needed = table.entries.iter().filter(|(_, each)| !each.is_dispensable);
+        needed.map(|(entry, _)| entry.anchor_slot).chain(table.overflow_start).min()
+    }
+
+    pub(super) fn list_sources(&self) -> Vec<(Entry, Option<u64>)> {
+        self.0.lock().entries.iter().map(|(&entry, each)| (entry, each.event_index)).collect()
+    }
+
+    pub(super) fn insert(&self, entry: Entry, event_index: Option<u64>) {
+        let Table { entries, key_counts, overflow_start } = &mut *self.0.lock();
+        if let Some(candidate) = entries.get_mut(&entry) {
+            candidate.event_index = event_index.or(candidate.event_index);
+        } else if entries.len() < MAX_CANDIDATE_COUNT {
+            entries.insert(
+                entry,
+                Candidate { event_index, retry: None, is_over_quota: false, is_dispensable: false },
+            );
+            list_keys(&entry).into_iter().for_each(|key| *key_counts.entry(key).or_default() += 1);
+        } else {
+            *overflow_start = overflow_start.iter().copied().chain([entry.anchor_slot]).min();
+        }
+    }
+
+    pub(super) fn remove(&self, entry: &Entry) {
+        let Table { entries, key_counts, .. } = &mut *self.0.lock();
+        for key in entries.remove(entry).into_iter().flat_map(|_| list_keys(entry)) {
+            if let Some(count) = key_counts.remove(&key).filter(|&count| count > 1) {
+                key_counts.insert(key, count - 1);
+            }
+        }
+    }
+
+    /// Returns as many of the most overdue candidates as one poll covers.
+    fn select_due(&self) -> Vec<Entry> {
+        let (table, now) = (self.0.lock(), Some(Instant::now()));
+        let due_times =
+            table.entries.iter().map(|(&entry, each)| (each.retry.map(|(time, _)| time), entry));
+        let due = BTreeSet::from_iter(due_times.filter(|&(time, _)| time <= now));
+        due.into_iter().take(MAX_REQUESTED_POSITIONS).map(|(_, entry)| entry).collect()
+    }
+
+    fn defer(
+        &self,
+        entry: &Entry,
+        slot_duration: Duration,
+        is_over_quota: bool,
+        is_dispensable: bool,
+    ) {
+        if let Some(candidate) = self.0.lock().entries.get_mut(entry) {
+            candidate.is_over_quota |= is_over_quota;
+            candidate.is_dispensable = is_dispensable;
+            let retry = &mut candidate.retry;
+            let delay_slots = retry.map_or(1, |(_, slots)| MAX_RETRY_SLOTS.min(2 * slots));
+            *retry = Some((Instant::now() + slot_duration * delay_slots, delay_slots));
+        }
+    }
+}
+
+/// The answers about one report.
+#[derive(Clone, Default)]
+struct Tally {
+    /// Whether it is stored already, and two thirds must hold it to show that it has not expired.
+    is_unclaimed: bool,
+    /// Up to as many as decide it.
+    holders: Vec<usize>,
+    /// The indices of which no key has the shard, including this validator's own.
+    denial_count: usize,
+    /// Whether an earlier holder of this validator's index has its shard.
+    is_inherited: bool,
+    /// Whether the report is also anchored in that holder's term, so that it may have assured it.
+    has_own_quota: bool,
+}
+
+impl Tally {
+    fn get_threshold(&self, parameters: &Parameters) -> usize {
+        if self.is_unclaimed {
+            parameters.two_thirds()
+        } else {
+            parameters.confirmation_threshold()
+        }
+    }
+
+    fn has_enough_holders(&self, parameters: &Parameters) -> bool {
+        self.holders.len() >= self.get_threshold(parameters)
+            || self.is_inherited && !self.is_unclaimed
+    }
+
+    fn is_refuted(&self, parameters: &Parameters) -> bool {
+        self.denial_count + self.get_threshold(parameters) > parameters.validator_count.into()
+    }
+}
+
+impl Synchronizer {
+    pub(super) async fn follow_candidates(self: Arc<Self>) {
+        let candidates = &self.custody.candidates;
+        loop {
+            sleep(self.chain.parameters().slot_duration() / 4).await;
+            let due = candidates.select_due();
+            if !due.is_empty() && !self.admit_candidates(due).await.unwrap_or(false) {
+                sleep(self.get_sweep_interval() / PAUSE_DIVISOR).await;
+            }
+        }
+    }
+
+    /// Returns whether `entry` is retained, and may still be certified.
+    pub(super) fn is_undecided(&self, entry: &Entry) -> bool {
+        let status = self.read_ledger(|state| state.get_status(entry));
+        matches!(status, None | Some(Status::Unregistered | Status::Pending))
+            && entry.anchor_slot >= self.chain.get_retained_start()
+    }
+
+    /// Polls the holders of `entries`, and returns whether it has stored or claimed any. There are at most
+    /// `MAX_REQUESTED_POSITIONS`. Those that may have a receipt and are not stored stay candidates.
+    pub(super) async fn admit_candidates(&self, entries: Vec<Entry>) -> Result<bool, RequestError> {
+        let (parameters, candidates) = (self.chain.parameters(), &self.custody.candidates);
+        let (catalog, listed) =
+            (&self.custody.catalog, BTreeSet::from_iter(entries.iter().map(get_position)));
+        let mut absent = listed.clone();
+        let (mut inherited, mut refuted, mut refused) =
+            (BTreeMap::new(), BTreeSet::new(), BTreeSet::new());
+        let result = async {
+            absent = self.select_absent(listed.clone()).await?;
+            let mut tallies = BTreeMap::new();
+            for position in listed {
+                let is_unclaimed = !absent.contains(&position);
+                if !is_unclaimed || catalog.is_unclaimed(position) {
+                    tallies.insert(position, Tally { is_unclaimed, ..Tally::default() });
+                }
+            }
+            // Release 0.3.0 claims withdrawn shards too, but after the first block fewer than a third run it.
+            let may_claim = self.chain.get_ledger_head().is_some();
+            let peers = self.count_holders(&mut tallies).await;
+            let (mut admitted, mut claimed, mut sources) =
+                (Vec::new(), Vec::new(), BTreeSet::new());
+            for (position, tally) in tallies {
+                if !tally.has_enough_holders(parameters) {
+                    refuted.extend(tally.is_refuted(parameters).then_some(position));
+                } else if tally.is_unclaimed {
+                    claimed.push(position);
+                } else {
+                    admitted.push(position);
+                    inherited.extend(tally.is_inherited.then_some((position, tally.has_own_quota)));
+                    sources.extend(tally.holders);
+                }
+            }
+            let has_claimed = may_claim && !claimed.is_empty();
+            if has_claimed {
+                let unclaimed = catalog.unclaimed.clone();
+                run_blocking(Pool::Short, move || unclaimed.remove_reports(claimed)).await;
+            }
+            let mut sources = Vec::from_iter(sources.into_iter().map(|index| peers[index].clone()));
+            let predecessors = self.list_unreleased_predecessors();
+            sources.extend(predecessors.iter().map(|tenure| tenure.holder.to_peer()));
+            let guarantees = self.copy_guarantees(sources, &admitted).await;
+            let supplied = BTreeSet::from_iter(guarantees.iter().map(ListPosition::from));
+            let guarantees = self.select_storable(guarantees, inherited.clone()).await?;
+            refused = supplied;
+            guarantees.iter().for_each(|guarantee| _ = refused.remove(&guarantee.into()));
+            let stored = self.store_guarantees(Origin::Admitted, guarantees).await?;
+            self.refresh_inventory().await?;
+            stored.iter().for_each(|position| _ = absent.remove(position));
+            Ok(has_claimed || !stored.is_empty())
+        }
+        .await;
+        for entry in entries {
+            let position = get_position(&entry);
+            let is_pending =
+                self.read_ledger(|state| state.get_status(&entry)) == Some(Status::Pending);
+            let is_absent = absent.contains(&position);
+            let is_needed = match is_absent {
+                true => is_pending || !refuted.contains(&position),
+                false => is_pending && catalog.is_unclaimed(position),
+            };
+            if !is_needed {
+                candidates.remove(&entry);
+            } else {
+                candidates.insert(entry, None);
+                let is_refused = refused.contains(&position);
+                candidates.defer(
+                    &entry,
+                    parameters.slot_duration(),
+                    is_refused && inherited.contains_key(&position),
+                    is_refused || refuted.contains(&position) || !is_absent,
+                );
+            }
+        }
+        result
+    }
+
+    /// Returns the earlier holders of this validator's index that still wait to hand over their shards.
+    pub(super) fn list_unreleased_predecessors(&self) -> Vec<Tenure> {
+        let mut tenures = self.list_storing_predecessors();
+        // A replaced validator inherits nothing from its successors.
+        tenures.retain(|tenure| {
+            !self.custody.is_released(tenure) && self.chain.has_term_since(tenure.end_slot)
+        });
+        tenures
+    }
+
+    /// Asks validators until each of `tallies` is decided. They name holders by their index in the
+    /// returned peers.
+    async fn count_holders(&self, tallies: &mut BTreeMap<ListPosition, Tally>) -> Vec<PeerDetails> {
+        let (parameters, positions) =
+            (self.chain.parameters(), &Vec::from_iter(tallies.keys().copied()));
+        if positions.is_empty() {
+            return Vec::new();
+        }
+        for Tenure { holder, end_slot } in self.list_unreleased_predecessors() {
+            let reply = self.check_shards(&holder.to_peer(), positions).await.unwrap_or_default();
+            for ((position, tally), is_held) in tallies.iter_mut().zip(reply) {
+                tally.is_inherited |= is_held;
+                tally.has_own_quota |= is_held && position.anchor_slot < end_slot;
+            }
+        }
+        let peers = Vec::from_iter(self.peers.sample(&mut self.chain.create_rng("holders")));
+        let queries =
+            [None].into_iter().chain(peers.iter().enumerate().map(Some)).map(|peer| async move {
+                (
+                    peer.map(|(index, _)| index),
+                    self.ask_index(peer.map(|(_, peer)| peer), positions).await,
+                )
+            });
+        let queries = Vec::from_iter(queries);
+        let add_reply = |(index, answers): (Option<usize>, Vec<Option<bool>>)| {
+            for (tally, answer) in tallies.values_mut().zip(answers) {
+                let is_counted = tally.holders.len() < tally.get_threshold(parameters);
+                tally.holders.extend(index.filter(|_| is_counted && answer == Some(true)));
+                tally.denial_count += usize::from(answer == Some(false));
+            }
+            let is_decided = |tally: &Tally| {
+                tally.has_enough_holders(parameters) || tally.is_refuted(parameters)
+            };
+            if tallies.values().all(is_decided) { Decision::Stop } else { Decision::Continue }
+        };
+        Fanout::new(queries, CONCURRENT_QUERY_COUNT).run(add_reply).await;
+        peers
+    }
+
+    /// Returns whether `peer`, or else this validator, holds each of the ascending `positions`. A denial
+    /// is `None` if an earlier key of the same index may have assured that report and is still needed.
+    async fn ask_index(
+        &self,
+        peer: Option<&PeerDetails>,
+        positions: &[ListPosition],
+    ) -> Vec<Option<bool>> {
+        let (key, reply) = match peer {
+            Some(peer) => (peer.id.0, self.check_shards(peer, positions).await.unwrap_or_default()),
+            None => (self.chain.own_key, vec![false; positions.len()]),
+        };
+        let slot = self.chain.get_current_slot();
+        let epoch = self.chain.get_latest_epoch(self.chain.parameters().get_epoch_index(slot));
+        let Some(index) = epoch.find_validator(&key) else { return Vec::new() };
+        let mut answers = Vec::from_iter(reply.into_iter().map(Some));
+        let tenures = list_tenures_since(&*self.chain, index, positions[0].anchor_slot, slot);
+        for tenure in
+            tenures.iter().skip(1).filter(|each| each.holder.ed25519 != self.chain.own_key)
+        {
+            if !answers.contains(&Some(false)) || self.is_dispensable(&tenures[0], tenure).await {
+                continue;
+            }
+            let reply = self.check_shards(&tenure.holder.to_peer(), positions).await;
+            let reply = reply.unwrap_or_default();
+            for (column, (answer, position)) in answers.iter_mut().zip(positions).enumerate() {
+                let may_hold =
+                    position.anchor_slot < tenure.end_slot && reply.get(column) != Some(&false);
+                answer.take_if(|is_held| !*is_held && may_hold);
+            }
+        }
+        answers
+    }
+
+    /// Keeps the `guarantees` that their group's quota allows, and marks those that an earlier release
+    /// may have called expired. `inherited` has [`Tally::has_own_quota`] of those that a predecessor holds.
+    async fn select_storable(
+        &self,
+        mut guarantees: Vec<VerifiedGuarantee>,
+        inherited: BTreeMap<ListPosition, bool>,
+    ) -> Result<Vec<VerifiedGuarantee>, RequestError> {
+        let (catalog, chain) = (self.custody.catalog.clone(), self.chain.clone());
+        guarantees.sort_by_key(|guarantee| !inherited.contains_key(&guarantee.into()));
+        run_blocking(Pool::Background, move || {
+            let (parameters, mut costs) = (chain.parameters(), BTreeMap::new());
+            let (mut selected, mut unclaimed) = (Vec::new(), Vec::new());
+            for guarantee in guarantees {
+                let (position, core) = (ListPosition::from(&guarantee), guarantee.core());
+                let (rotation, is_inherited) =
+                    (parameters.get_rotation(guarantee.slot()), inherited.contains_key(&position));
+                let quota_count = 1 + u64::from(inherited.get(&position) == Some(&true));
+                let stored_cost = match costs.get(&(rotation.start, core)) {
+                    Some(&cost) => cost,
+                    None => catalog.sum_group_costs(&*chain, core, rotation.clone())?,
+                };
+                let total_cost =
+                    stored_cost + guarantee.get_cost(&*chain).ok_or(Reason::UnknownEpoch)?;
+                let is_storable = total_cost <= get_group_quota(&rotation) * quota_count;
+                costs.insert(
+                    (rotation.start, core),
+                    if is_storable { total_cost } else { stored_cost },
+                );
+                if is_storable {
+                    let slot = position.anchor_slot;
+                    let may_be_excluded = slot < catalog.unclaimed.excluded_end
+                        || !is_inherited && slot < chain.ledger.get_first_block_slot();
+                    unclaimed.extend(may_be_excluded.then_some(position));
+                    selected.push(guarantee);
+                }
+            }
+            let may_roll_back = chain.get_ledger_head().is_none();
+            if !unclaimed.is_empty() && !catalog.unclaimed.try_add(&unclaimed, may_roll_back)? {
+                selected.retain(|guarantee| !unclaimed.contains(&guarantee.into()));
+            }
+            Ok(selected)
+        })
+        .await
+    }
+}

@@ -1,0 +1,146 @@
+//! Finds the reports of open slots that this validator has missed, so that repair never waits for the
+//! ledger. It runs once after each interruption, and regularly during a halt or a backlog.
+
+use std::{collections::BTreeSet, ops::Range, sync::Arc};
+
+use coreguard_ledger::Entry;
+use coreguard_protocol::{
+    ChainView, DISTRIBUTION_SLOTS, PeerDetails, Reason, Slot,
+    messages::{ListPosition, MAX_REQUESTED_POSITIONS},
+};
+use coreguard_request::Fanout;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+
+use super::{Origin, Synchronizer, adoption::COPY_BATCH_SIZE};
+use crate::{request::RequestError, timing::COPY_HEDGE_DELAY};
+
+/// Any two thirds include a correct holder of a receipt's package. A sample of this size lacks one
+/// with a probability of 4 in a billion.
+const MAX_LISTER_COUNT: usize = 48;
+/// The first listers supply the absent guarantees, which the later ones then need not.
+const CONCURRENT_LISTER_COUNT: usize = 4;
+/// After an interruption, a running ledger supplies its head and events within this many slots.
+const LEDGER_WAIT_SLOTS: u32 = 2;
+
+impl Synchronizer {
+    pub(super) async fn follow_open_slots(self: Arc<Self>) {
+        let (progress, parameters) = (&self.custody.progress, self.chain.parameters());
+        let is_ledger_current = || self.read_head().is_some_and(|head| head.current_slot.is_some());
+        let (mut listed_end, mut due_time, mut gap_time) = (0, Instant::now(), None);
+        let start_slot = self.wait_for_agreed_slot().await;
+        loop {
+            sleep(parameters.slot_duration() / 4).await;
+            let Some(recent_start) = progress.get_recent_start() else { continue };
+            if listed_end < recent_start {
+                let wait_end = *gap_time.get_or_insert(Instant::now())
+                    + parameters.slot_duration() * LEDGER_WAIT_SLOTS;
+                let is_confirmed = self.chain.ledger.holdings.lock().is_head_confirmed();
+                if progress.get_synced_end() < recent_start
+                    && (is_ledger_current() || !is_confirmed)
+                    && (self.peers.count_connections().live_count >= parameters.quorum()
+                        || self.chain.get_ledger_head().is_none())
+                    && Instant::now() < wait_end
+                {
+                    continue;
+                }
+            } else if is_ledger_current() {
+                due_time = Instant::now() + self.get_sweep_interval();
+                continue;
+            } else if Instant::now() < due_time {
+                continue;
+            }
+            // After the end of its last record, an empty disk cannot tell an idle network from one whose
+            // validators were all replaced.
+            if self.chain.get_epoch_at(start_slot).is_none()
+                && progress.get_compared_end() == 0
+                && self.custody.catalog.store.get_anchor_slots().is_empty()
+            {
+                continue;
+            }
+            let slot = self.wait_for_agreed_slot().await;
+            let end = slot.saturating_sub(DISTRIBUTION_SLOTS).max(recent_start);
+            let mut start = progress.get_compared_end();
+            while start < end {
+                start = self.retry(|| self.compare_open_slots(start..end)).await;
+                progress.extend_coverage(start, self.get_settled_limit(slot));
+            }
+            (listed_end, gap_time) = (end, None);
+            due_time = Instant::now() + self.get_sweep_interval();
+        }
+    }
+
+    /// Admits what peers list of the first open slots of `anchors`, and returns the end of those slots.
+    async fn compare_open_slots(&self, anchors: Range<Slot>) -> Result<Slot, RequestError> {
+        let closed_end = self.read_head().ok_or(Reason::NotSynced)?.closed_end;
+        let start = anchors.start.max(closed_end).max(self.chain.get_retained_start());
+        if start >= anchors.end {
+            return Ok(anchors.end);
+        }
+        if !self.peers.is_connected_to_two_thirds() {
+            return Err(Reason::NotSynced.into());
+        }
+        let (anchors, late) = (&(start..anchors.end), &Mutex::default());
+        let own_count = usize::from(self.chain.get_own_index().is_some());
+        let lister_count = MAX_LISTER_COUNT.min(self.chain.parameters().two_thirds() - own_count);
+        let mut rng = self.chain.create_rng("open slots");
+        let comparisons = (self.peers.sample(&mut rng))
+            .map(|peer| async move { self.collect_late_entries(&peer, anchors, late).await });
+        let ends = Fanout::new(comparisons, CONCURRENT_LISTER_COUNT)
+            .widen_every(self.load.scale_duration(COPY_HEDGE_DELAY))
+            .collect_answers(lister_count)
+            .await;
+        if ends.len() < lister_count {
+            return Err(Reason::NotSynced.into());
+        }
+        for tenure in self.list_unreleased_predecessors() {
+            self.collect_late_entries(&tenure.holder.to_peer(), anchors, late).await;
+        }
+        let mut entries = Vec::from_iter(std::mem::take(&mut late.lock().entries));
+        entries.retain(|entry| self.is_undecided(entry));
+        entries.sort_by_key(|entry| entry.anchor_slot);
+        for batch in entries.rchunks(MAX_REQUESTED_POSITIONS) {
+            self.admit_candidates(batch.to_vec()).await?;
+        }
+        self.wait_for_inventory().await;
+        Ok(ends.into_iter().fold(anchors.end, Slot::min))
+    }
+
+    /// Stores the absent guarantees that `peer` lists if they may still be pushed, and otherwise adds them
+    /// to `late`. Returns the end of the listed slots, unless `peer` fails to supply what it lists.
+    async fn collect_late_entries(
+        &self,
+        peer: &PeerDetails,
+        anchors: &Range<Slot>,
+        late: &Mutex<LateEntries>,
+    ) -> Option<Slot> {
+        self.load.pace_background(1).await;
+        let (listing, end) = self.list_pages(peer, anchors.clone()).await?;
+        let mut absent = self.select_absent(listing.entries.into_iter().collect()).await.ok()?;
+        loop {
+            absent.retain(|position| !late.lock().positions.contains(position));
+            let batch = Vec::from_iter(absent.iter().copied().take(COPY_BATCH_SIZE));
+            if batch.is_empty() {
+                return (end > anchors.start).then_some(end);
+            }
+            let guarantees = self.copy_guarantees(vec![peer.clone()], &batch).await;
+            let stored = self.store_guarantees(Origin::Live, guarantees.clone()).await.ok()?;
+            let mut late = late.lock();
+            for guarantee in &guarantees {
+                late.positions.insert(guarantee.into());
+                late.entries
+                    .extend((!stored.contains(&guarantee.into())).then(|| Entry::from(guarantee)));
+            }
+            (guarantees.len() == batch.len()).then_some(())?;
+        }
+    }
+}
+
+/// The absent reports that one comparison has found.
+#[derive(Default)]
+struct LateEntries {
+    /// Those whose guarantee a lister has supplied.
+    positions: BTreeSet<ListPosition>,
+    /// Those of them that ingest has refused as a push.
+    entries: Vec<Entry>,
+}

@@ -1,0 +1,140 @@
+//! Serves the calls of other validators in one task: small shards (CE 204), and assurances for the
+//! aggregator (CE 255). The endpoint bounds their memory.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use coreguard_coding::Shard;
+use coreguard_network::{CallSet, Endpoint, IncomingCall, PeerId, TrafficClass};
+use coreguard_protocol::{
+    Assurance, ChainView, Reason, ReportGuarantee, ValIndex, WorkPackageHash, codec, messages::kind,
+};
+use coreguard_runtime::RateLimiter;
+use futures::{StreamExt, stream::FuturesUnordered};
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use super::{Aggregator, Assurer};
+use crate::{chain::Chain, custody::Arrival, request::RequestError};
+
+/// The mean time between two assurances to one aggregator, and the burst. Builders choose their
+/// aggregators, and must not direct the assurances of all cores at one validator.
+const AGGREGATOR_INTERVAL: Duration = Duration::from_millis(40);
+const AGGREGATOR_BURST: Duration = Duration::from_secs(1);
+
+pub struct CallServer {
+    chain: Arc<Chain>,
+    endpoint: Endpoint,
+    assurer: Arc<Assurer>,
+    aggregator: Arc<Aggregator>,
+    notifications: CallSet,
+    /// By aggregator.
+    limiters: Mutex<BTreeMap<ValIndex, RateLimiter>>,
+}
+
+/// A push that awaits its assurance.
+struct PendingPush {
+    call: IncomingCall,
+    package_hash: WorkPackageHash,
+    aggregator: Option<ValIndex>,
+}
+
+impl CallServer {
+    pub fn new(
+        chain: Arc<Chain>,
+        endpoint: Endpoint,
+        assurer: Arc<Assurer>,
+        aggregator: Arc<Aggregator>,
+    ) -> Self {
+        let notifications = endpoint.create_call_set(kind::AGGREGATE_ASSURANCES);
+        Self { chain, endpoint, assurer, aggregator, notifications, limiters: Mutex::default() }
+    }
+
+    /// Returns when the endpoint closes.
+    pub async fn serve(self) {
+        let mut batches = FuturesUnordered::new();
+        loop {
+            tokio::select! {
+                biased;
+                Some(()) = batches.next() => {}
+                calls = self.endpoint.accept_calls() => {
+                    let Some(calls) = calls else { return };
+                    let (pushes, arrivals): (Vec<_>, _) =
+                        calls.into_iter().filter_map(|call| self.route_call(call)).unzip();
+                    if !pushes.is_empty() {
+                        batches.push(self.answer_pushes(pushes, arrivals));
+                    }
+                }
+            }
+        }
+    }
+
+    /// Returns a well-formed push, and ends any other call.
+    fn route_call(&self, call: IncomingCall) -> Option<(PendingPush, Arrival)> {
+        let parsed = match call.kind {
+            kind::PUSH_SHARD => parse_push(&call),
+            kind::AGGREGATE_ASSURANCES => {
+                self.aggregator.handle_call(&self.chain, &call);
+                return None;
+            }
+            _ => Err(Reason::Unsupported.into()),
+        };
+        match parsed {
+            Ok((guarantee, shard, aggregator)) => {
+                let package_hash = guarantee.report.package_spec.hash;
+                let arrival = Arrival::from_unverified(guarantee, Some(shard));
+                Some((PendingPush { call, package_hash, aggregator }, arrival))
+            }
+            Err(RequestError(refusal)) => {
+                call.refuse(refusal.to_stream_code());
+                None
+            }
+        }
+    }
+
+    async fn answer_pushes(&self, pushes: Vec<PendingPush>, arrivals: Vec<Arrival>) {
+        let results = self.assurer.assure_all(arrivals).await;
+        for (PendingPush { call, package_hash, aggregator }, result) in
+            pushes.into_iter().zip(results)
+        {
+            match result {
+                Ok(assurance) => {
+                    if call.reply(codec::encode(&assurance))
+                        && let Some(aggregator) = aggregator
+                    {
+                        self.notify_aggregator(aggregator, package_hash, assurance);
+                    }
+                }
+                Err(RequestError(refusal)) => call.refuse(refusal.to_stream_code()),
+            }
+        }
+    }
+
+    fn notify_aggregator(
+        &self,
+        aggregator: ValIndex,
+        package_hash: WorkPackageHash,
+        assurance: Assurance,
+    ) -> Option<()> {
+        let epoch = self.chain.get_epoch_at(self.chain.get_current_slot())?;
+        let peer = PeerId(epoch.roster().validators.get(usize::from(aggregator))?.ed25519);
+        (self.limiters.lock().entry(aggregator).or_insert(RateLimiter::new(AGGREGATOR_BURST)))
+            .try_charge(Instant::now(), AGGREGATOR_INTERVAL)
+            .ok()?;
+        if peer == self.endpoint.local_id() {
+            return self.aggregator.insert_assurance(&self.chain, package_hash, assurance);
+        }
+        let message = codec::encode(&(package_hash, assurance));
+        self.notifications.notify(&peer, TrafficClass::Critical, &[message]);
+        Some(())
+    }
+}
+
+/// Decodes a call of CE 204. Ingest verifies the guarantee and the shard's lengths.
+fn parse_push(
+    call: &IncomingCall,
+) -> Result<(ReportGuarantee, Shard, Option<ValIndex>), RequestError> {
+    let [guarantee, bundle_shard, segment_shards, justification, aggregator] =
+        call.split_messages().ok_or(Reason::Malformed)?;
+    let shard = Shard { bundle_shard, segment_shards, justification };
+    Ok((codec::decode(&guarantee)?, shard, codec::decode(&aggregator)?))
+}
