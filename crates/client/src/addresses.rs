@@ -60,7 +60,7 @@ impl AddressFetcher {
             let is_silent = |peer: &PeerDetails| endpoint.is_awaiting_answer(&peer.id);
             let silent_count = peers.iter().filter(|peer| is_silent(peer)).count();
             // A dial at a stale bootstrap address makes callers wait for a dead validator again.
-            let should_ask_all =
+            let should_query_all =
                 fetch_count == 1 || peers.len() - silent_count < parameters.quorum();
             peers.retain(|peer| bootstrap_peers.iter().all(|other| other.id != peer.id));
             peers.shuffle(&mut rng);
@@ -74,7 +74,7 @@ impl AddressFetcher {
             // A moved bootstrap peer's announcement may not have reached the others.
             let others = peers.split_off(ANSWER_COUNT.min(peers.len())).into_iter();
             peers.extend(others.filter(|peer| {
-                should_ask_all && bootstrap_peers.contains(peer) && is_silent(peer)
+                should_query_all && bootstrap_peers.contains(peer) && is_silent(peer)
             }));
             let mut answers = FuturesUnordered::from_iter(
                 peers.iter().map(|peer| book.exchange_with(peer, None, true)),

@@ -81,7 +81,9 @@ impl Client {
         let ask = async |_, peer| self.fetch_holdings(peer, positions, None).await.ok_or(());
         let deadline = Instant::now() + REQUEST_TIMEOUT;
         let mut counts = HolderCounts::new(self.parameters().validator_count, positions.len());
-        for reply in self.recovery.ask_all(epoch, MIN_STRAGGLER_WAIT, deadline, &ask).await {
+        for reply in
+            self.recovery.query_all_validators(epoch, MIN_STRAGGLER_WAIT, deadline, &ask).await
+        {
             counts.add_reply(reply.and_then(Result::ok).as_deref());
         }
         counts
@@ -124,7 +126,7 @@ impl Client {
             biased;
             () = async { _ = counts.subscribe().wait_for(is_all_certified).await } => {}
             () = wait_for_stragglers => {}
-            _ = self.recovery.ask_all(epoch, timeout, started_at + timeout, &ask) => {}
+            _ = self.recovery.query_all_validators(epoch, timeout, started_at + timeout, &ask) => {}
         }
         counts.send_replace(HolderCounts::new(0, 0))
     }

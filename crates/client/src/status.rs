@@ -204,7 +204,8 @@ impl Client {
             }
         };
         let deadline = Instant::now() + REQUEST_TIMEOUT;
-        let answers = self.recovery.ask_all(&epoch, MIN_STRAGGLER_WAIT, deadline, fetch);
+        let answers =
+            self.recovery.query_all_validators(&epoch, MIN_STRAGGLER_WAIT, deadline, fetch);
         let fetch_replaced = |slots| self.fetch_replaced_validators(slots, slot, announcements);
         let (answers, mut replaced_validators) =
             tokio::join!(biased; answers, fetch_replaced(oldest_anchor..slot));

@@ -13,7 +13,7 @@ pub enum Role {
 
 /// Limits on peers that are not in the validator set.
 #[derive(Clone, Copy, Debug)]
-pub struct OutsiderLimits {
+pub struct NonValidatorLimits {
     /// Connections in total. Past the limit, the least recently used one is closed.
     pub max_connections: usize,
     /// Concurrent streams on one connection.
@@ -23,7 +23,7 @@ pub struct OutsiderLimits {
     pub max_buffered_bytes: usize,
 }
 
-impl Default for OutsiderLimits {
+impl Default for NonValidatorLimits {
     fn default() -> Self {
         Self { max_connections: 1_024, max_streams: 64, max_buffered_bytes: 128 << 20 }
     }
@@ -53,8 +53,8 @@ pub struct EndpointConfig {
     /// cannot be validated, so for some minutes a packet with any ID gets a stateless reset.
     pub has_untagged_connections: bool,
     /// Limits on peers that are not validators.
-    pub outsider_limits: OutsiderLimits,
-    /// As [`OutsiderLimits::max_buffered_bytes`], for all other connections together.
+    pub non_validator_limits: NonValidatorLimits,
+    /// As [`NonValidatorLimits::max_buffered_bytes`], for all other connections together.
     pub max_validator_buffered_bytes: usize,
     /// Observes or alters outgoing messages, for tests.
     #[cfg(feature = "fault-injection")]
@@ -75,7 +75,7 @@ impl EndpointConfig {
             link_mbit: 500,
             seed: 0,
             has_untagged_connections: false,
-            outsider_limits: OutsiderLimits::default(),
+            non_validator_limits: NonValidatorLimits::default(),
             max_validator_buffered_bytes: 512 << 20,
             #[cfg(feature = "fault-injection")]
             interceptor: None,

@@ -69,7 +69,7 @@ pub struct EndpointStats {
     /// Other validators that are unreachable.
     pub unreachable_validators: usize,
     /// Connections accepted from peers that are not validators.
-    pub outsider_connections: usize,
+    pub non_validator_connections: usize,
     /// Connections in any state.
     pub connection_count: usize,
     /// Streams that are in use or still delivering.
@@ -129,13 +129,13 @@ impl Endpoint {
         self.driver_ended.cancelled().await;
     }
 
-    /// Sets the peers to keep connected, which may include this one. All others are outsiders.
+    /// Sets the peers to keep connected, which may include this one. All others are non-validators.
     pub fn set_validators(&self, validators: Vec<PeerDetails>) {
         self.engine.lock().set_validators(validators);
     }
 
-    /// Makes the connections of the outsider `peer` the last to be closed for new ones. That holds for
-    /// the peers of the latest calls, up to half of [`OutsiderLimits::max_connections`](crate::OutsiderLimits).
+    /// Makes the connections of the non-validator `peer` the last to be closed for new ones. That holds for
+    /// the peers of the latest calls, up to half of [`NonValidatorLimits::max_connections`](crate::NonValidatorLimits).
     pub fn reserve_connection(&self, peer: PeerId) {
         self.engine.lock().reserve_connection(peer);
     }

@@ -27,7 +27,7 @@ mod stream;
 mod tls;
 
 pub use calls::{CallOutcome, CallSet, IncomingCall};
-pub use config::{EndpointConfig, OutsiderLimits, Role, get_transfer_time};
+pub use config::{EndpointConfig, NonValidatorLimits, Role, get_transfer_time};
 pub use endpoint::{Endpoint, EndpointStats, Incoming, PeerState};
 pub use engine::SHORT_QUEUE_BYTES;
 pub use error::{CANCELLED, Error, Result};

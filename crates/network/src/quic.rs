@@ -118,7 +118,9 @@ impl QuicSettings {
 
     fn build_transport(&self, remote: SocketAddr, path: &Path) -> Arc<TransportConfig> {
         let stream_limit = match self.config.role {
-            Role::Validator => INITIAL_STREAM_LIMIT.min(self.config.outsider_limits.max_streams),
+            Role::Validator => {
+                INITIAL_STREAM_LIMIT.min(self.config.non_validator_limits.max_streams)
+            }
             Role::Builder => 0,
         };
         let mut transport = TransportConfig::default();

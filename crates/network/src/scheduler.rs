@@ -9,7 +9,7 @@ pub enum TrafficClass {
     Critical,
     /// Shard distribution.
     Shards,
-    /// Reads by outsiders. Connections in this class take turns.
+    /// Reads by non-validators. Connections in this class take turns.
     Reads,
     /// Tickets, repair and synchronization.
     Background,

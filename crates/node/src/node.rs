@@ -19,7 +19,7 @@ use crate::{
     Environment, Event, Settings, Timeline,
     addresses::Addresses,
     chain::{
-        Chain, ClockChecker, FloorKeeper, Peers, SavedFloor, ScheduleFollower, ScheduleLog,
+        Chain, ClockChecker, Peers, SavedFloor, ScheduleFollower, ScheduleLog, TimeFloorService,
         load_earlier_retention_time,
     },
     connection_ids::record_tagged_ids,
@@ -176,13 +176,14 @@ impl Node {
         let directory_watcher = directory.files.watch_lock();
         let (files, signing_log) = (directory.files.clone(), directory.signing_log.clone());
         let peers = Peers { chain: chain.clone(), endpoint: endpoint.clone() };
-        let floor_keeper = FloorKeeper::start(peers.clone(), files.clone(), floor, &supervisor);
+        let time_floor_service =
+            TimeFloorService::start(peers.clone(), files.clone(), floor, &supervisor);
         let bootstrap_peers = settings.bootstrap_peers.clone();
         let schedule = ScheduleFollower::start(
             peers.clone(),
             schedule_log,
             bootstrap_peers,
-            floor_keeper.clone(),
+            time_floor_service.clone(),
             &supervisor,
         );
         ClockChecker::start(peers.clone(), &supervisor);
@@ -310,7 +311,7 @@ impl Node {
             assurer,
             aggregator: Arc::default(),
             schedule,
-            floor_keeper,
+            time_floor_service,
             retirement,
             tickets,
             addresses,
@@ -353,10 +354,12 @@ impl Node {
     /// Returns the time for a client in this process. If peers disagree with the local clock, it is
     /// the time that they last agreed with, or else the floor, which may be far behind.
     pub fn get_client_time(&self) -> std::time::Duration {
-        let Server { chain, floor_keeper, .. } = &*self.server;
-        match chain.agreement.get_steady_time() {
+        let Server { chain, time_floor_service, .. } = &*self.server;
+        match chain.agreement.get_last_confirmed_time() {
             Some(time) => time,
-            None if chain.agreement.was_distrusted() => floor_keeper.get_proven_floor(),
+            None if chain.agreement.has_failed_clock_check() => {
+                time_floor_service.get_proven_floor()
+            }
             None => chain.now(),
         }
     }

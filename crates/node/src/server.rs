@@ -13,7 +13,7 @@ use tokio::time::Instant;
 
 use crate::{
     addresses::Addresses,
-    chain::{Chain, FloorKeeper, ScheduleFollower},
+    chain::{Chain, ScheduleFollower, TimeFloorService},
     custody::{Custody, Retirement, Synchronizer},
     distribution::{Aggregator, Assurer, CallServer},
     guarantor::Guarantor,
@@ -65,7 +65,7 @@ pub struct Server {
     pub repair: Arc<Repair>,
     pub schedule: Arc<ScheduleFollower>,
     pub synchronizer: Arc<Synchronizer>,
-    pub floor_keeper: Arc<FloorKeeper>,
+    pub time_floor_service: Arc<TimeFloorService>,
     pub retirement: Arc<Retirement>,
     pub tickets: Arc<Tickets>,
     pub addresses: Arc<Addresses>,
@@ -179,7 +179,7 @@ impl Server {
     fn route_call<'a>(&'a self, request: &'a mut Request) -> Option<(Access, Handler<'a>)> {
         let Self {
             guarantor,
-            floor_keeper,
+            time_floor_service,
             reads,
             repair,
             retirement,
@@ -230,7 +230,7 @@ impl Server {
             GetSegments: Anyone => reads.serve_segments,
 
             GetNodeStatus: Anyone => self.serve_status,
-            GetNetworkTime: Anyone => floor_keeper.serve_time,
+            GetNetworkTime: Anyone => time_floor_service.serve_time,
             GetCustodyStatus: Anyone => synchronizer.serve_status,
             GetRepairStatus: Anyone => synchronizer.serve_repair_status,
             CheckMayStop: Anyone => retirement.serve_may_stop,

@@ -10,9 +10,10 @@ use coreguard_request::gather::{BACKOFF, Decision, Fanout};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::{
-    Error, FetchOptions, Recovery, race_with_fallback,
+    Error, FetchOptions, Recovery,
+    holder_query::{HolderQuery, Tally},
+    race_with_fallback,
     recovery::Fetch,
-    survey::{Survey, Tally},
 };
 
 /// How long `race_candidates` waits for a result before it starts more attempts.
@@ -71,7 +72,7 @@ impl Recovery {
             found.into_iter().partition(|guarantee| self.check_readable(guarantee).is_ok());
         let first_anchor = self.get_first_surveyed_anchor(&retained);
         let mut survey =
-            Survey::new(self, GuaranteeKey::Package(package_hash), first_anchor, fetch);
+            HolderQuery::new(self, GuaranteeKey::Package(package_hash), first_anchor, fetch);
         let mut candidates = Vec::new();
         while let Some(page) = survey.fetch_next_page().await? {
             candidates.extend(page);
@@ -164,7 +165,8 @@ impl Recovery {
         fetch: &Fetch,
         attempt: &impl Fn(VerifiedGuarantee) -> F,
     ) -> Result<T, Error> {
-        let mut survey = Survey::new(self, GuaranteeKey::SegmentsRoot(root), anchors.start, fetch);
+        let mut survey =
+            HolderQuery::new(self, GuaranteeKey::SegmentsRoot(root), anchors.start, fetch);
         let mut result = Err(Error::RootUnavailable(root));
         while result.is_err()
             && let Some(page) = survey.fetch_next_page().await?

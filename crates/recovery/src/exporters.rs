@@ -4,7 +4,7 @@ use std::ops::ControlFlow;
 
 use coreguard_protocol::{SegmentTreeRoot, VerifiedGuarantee, messages::GuaranteeKey};
 
-use crate::{Error, FetchOptions, Recovery, recovery::Fetch, survey::Survey};
+use crate::{Error, FetchOptions, Recovery, holder_query::HolderQuery, recovery::Fetch};
 
 impl Recovery {
     /// Passes each guarantee with segments root `root` that may have R holders to `visit`, until
@@ -16,7 +16,7 @@ impl Recovery {
         mut visit: impl FnMut(VerifiedGuarantee) -> ControlFlow<B>,
     ) -> Result<ControlFlow<B>, Error> {
         let mut survey =
-            Survey::new(self, GuaranteeKey::SegmentsRoot(root), 0, &Fetch::start(options));
+            HolderQuery::new(self, GuaranteeKey::SegmentsRoot(root), 0, &Fetch::start(options));
         while let Some(page) = survey.fetch_next_page().await? {
             let flow = page.into_iter().try_for_each(|(guarantee, _)| visit(guarantee));
             if flow.is_break() {

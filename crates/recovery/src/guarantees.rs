@@ -16,11 +16,11 @@ use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::{
     Error, FetchOptions, Recovery, Source,
+    holder_query::HolderQuery,
     lookup::PollOptions,
     peers::Holder,
     recovery::Fetch,
     search::{Search, get_unresolved_keys},
-    survey::Survey,
 };
 
 /// A guarantee may be on its way, so peers are polled again until this time has passed.
@@ -74,7 +74,7 @@ impl Recovery {
                     GuaranteeKey::SegmentsRoot(_) if is_doubtful => {
                         let first_anchor = self.get_first_surveyed_anchor(&guarantees);
                         let mut survey =
-                            Survey::new(self, key, first_anchor, &Fetch::start(options));
+                            HolderQuery::new(self, key, first_anchor, &Fetch::start(options));
                         let known_hash = guarantees[0].report_hash();
                         let held = Box::pin(survey.fetch_next_page()).await?.into_iter().flatten();
                         guarantees.extend(

@@ -7,7 +7,6 @@
 
 mod addresses;
 mod bundle;
-mod census;
 mod certificate;
 mod conflicts;
 mod deadline;
@@ -17,6 +16,7 @@ mod expired_roots;
 mod exporters;
 mod gather;
 mod guarantees;
+mod holder_query;
 mod listed;
 mod lookup;
 mod package;
@@ -25,12 +25,12 @@ mod record_finality;
 mod record_search;
 mod recovery;
 mod resolver;
+mod responses;
 mod sample;
 mod schedule;
 mod search;
 mod segments;
 mod sources;
-mod survey;
 mod types;
 
 pub use addresses::AddressBook;

@@ -20,9 +20,9 @@ use tokio::time::Instant;
 
 use crate::{
     Recovery,
-    census::DIALED_SAMPLE_SIZE,
     gather::get_round_trip_percentile,
     peers::Holder,
+    responses::DIALED_SAMPLE_SIZE,
     sample::count_required_answers,
     search::{MIN_ROOT_SAMPLE_SIZE, Search, Thresholds, get_unresolved_keys},
 };

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use serde_with::serde_as;
 
 use crate::{
-    checker::{BlockSighting, Tally, Violation},
+    checker::{BlockObservation, Tally, Violation},
     faults::Injection,
     history::{DiskSample, HolderSample, NamedValue, ResourceSample},
     scenario::{Defect, Overrides},
@@ -31,12 +31,12 @@ pub struct Summary {
     pub packages: Vec<PackageOutcome>,
     pub reads: Vec<ReadOutcome>,
     /// The signatures in the guarantees that this host saw.
-    pub guarantees: Vec<GuaranteeSighting>,
+    pub guarantees: Vec<GuaranteeObservation>,
     /// Report signatures that left this host's validators.
     pub signatures: Vec<SignatureDeparture>,
     pub timelines: Vec<Timeline>,
     /// The distinct blocks of this host's validators.
-    pub blocks: Vec<BlockSighting>,
+    pub blocks: Vec<BlockObservation>,
     /// Totals over this host's validators and builders.
     pub counters: BTreeMap<String, u64>,
     pub slot_usage: SlotUsage,
@@ -161,7 +161,7 @@ pub struct ReadOutcome {
 #[serde_as]
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[allow(missing_docs)]
-pub struct GuaranteeSighting {
+pub struct GuaranteeObservation {
     #[serde_as(as = "Hex")]
     pub report_hash: WorkReportHash,
     #[serde_as(as = "Hex")]

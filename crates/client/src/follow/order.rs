@@ -352,8 +352,10 @@ impl PendingPackages {
         loop {
             if let Ok(epoch) = client.fetch_latest_epoch().await {
                 let deadline = Instant::now() + REQUEST_TIMEOUT;
-                let replies =
-                    client.recovery.ask_all(&epoch, MIN_STRAGGLER_WAIT, deadline, ask).await;
+                let replies = client
+                    .recovery
+                    .query_all_validators(&epoch, MIN_STRAGGLER_WAIT, deadline, ask)
+                    .await;
                 let replies = Vec::from_iter(replies.into_iter().flatten().flatten());
                 if replies.len() >= parameters.two_thirds()
                     && let Ok(exporters) = history.find_exporters(replies).await

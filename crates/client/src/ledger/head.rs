@@ -144,7 +144,8 @@ impl Client {
             self.request_trusted(present, &peer, Default::default(), &ReadQuery::Head).await
         };
         let deadline = Instant::now() + REQUEST_TIMEOUT;
-        let replies = self.recovery.ask_all(present, CONFIRMATION_WAIT, deadline, request).await;
+        let replies =
+            self.recovery.query_all_validators(present, CONFIRMATION_WAIT, deadline, request).await;
         let (head, parameters) = (self.get_ledger_head().unwrap_or(head), self.parameters());
         let (quorum, actual) = (parameters.quorum(), replies.iter().flatten().flatten().count());
         let is_latest = actual >= parameters.two_thirds() || self.is_head_recent(&head);
@@ -417,7 +418,8 @@ impl Client {
             reply.map(|reply| reply.head.header)
         };
         let deadline = Instant::now() + REQUEST_TIMEOUT;
-        let replies = self.recovery.ask_all(present, CONFIRMATION_WAIT, deadline, request).await;
+        let replies =
+            self.recovery.query_all_validators(present, CONFIRMATION_WAIT, deadline, request).await;
         let mut counts = BTreeMap::<_, usize>::new();
         for header in replies.into_iter().flatten().flatten() {
             let count = counts.entry(header.compute_hash()).or_default();

@@ -6,18 +6,18 @@
 //! `report_check` compares its receipt with a report of the builder's own.
 //!
 //! `monitor` knows which groups can sign before a package is sent.
-//! `issuer` issues the same work as further packages, when `exposure` or `fallback` allow it, and
-//! `resume` continues those in a `journal`. `watch` waits for a package that another process has sent.
+//! `issuer` issues the same work as further packages, when `admission_tracker` or `fallback`
+//! allow it, and `resume` continues those in a `journal`. `watch` waits for a package that another process has sent.
 //!
 //! `chain` pipelines the blocks of a rollup. `running` tells a child that its parent is in flight.
 
+mod admission_tracker;
 mod aggregator;
 mod assembly;
 mod attempt;
 mod chain;
 mod direct;
 mod error;
-mod exposure;
 mod failover;
 mod fallback;
 mod guarantors;

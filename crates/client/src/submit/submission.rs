@@ -24,9 +24,9 @@ use tokio::{
 
 use super::{
     AttemptError, EventKind, SubmitError, SubmitOptions,
+    admission_tracker::AdmissionTracker,
     attempt::{Route, Update},
     direct::DirectAttempts,
-    exposure::Exposure,
     failover::{Action, Failover},
     guarantors::Guarantor,
     observer::Observer,
@@ -53,7 +53,7 @@ pub(super) struct Submission<'a> {
     package: &'a SignedPackage,
     observer: &'a Observer<'a>,
     failover: Failover,
-    exposure: Exposure,
+    admission_tracker: AdmissionTracker,
     /// While it is true, no attempt starts.
     is_paused: watch::Receiver<bool>,
     registration: Option<Registration<'a>>,
@@ -91,7 +91,7 @@ impl<'a> Submission<'a> {
                 package.upload_len(),
                 client.parameters().slot_duration(),
             ),
-            exposure: Exposure::default(),
+            admission_tracker: AdmissionTracker::default(),
             is_paused: watch::channel(false).1,
             registration: client.running_packages.register(package),
             early_attempts: BTreeSet::new(),
@@ -214,7 +214,7 @@ impl<'a> Submission<'a> {
     }
 
     fn is_safe_to_reanchor(&self) -> bool {
-        self.exposure.is_safe_to_reanchor(self.failover.group())
+        self.admission_tracker.is_safe_to_reanchor(self.failover.group())
             && self.observer.get_guarantee().is_none()
     }
 
@@ -300,7 +300,7 @@ impl<'a> Submission<'a> {
                         .is_some_and(|refusal| refusal.reason == Reason::Unsupported)
                 {
                     self.client.outdated_guarantors.insert(key);
-                    self.exposure.handle_failure(key, &error);
+                    self.admission_tracker.handle_failure(key, &error);
                     self.failover.handle_unsupported(key);
                     return None;
                 }
@@ -308,7 +308,7 @@ impl<'a> Submission<'a> {
                     self.client.slow_guarantors.insert(key);
                 }
                 self.report_event(key, EventKind::Failed(error.clone()));
-                self.exposure.handle_failure(key, &error);
+                self.admission_tracker.handle_failure(key, &error);
                 // `UnknownRoot` would end the submission, although the parent may still arrive.
                 if self.early_attempts.remove(&key)
                     && error
@@ -333,7 +333,7 @@ impl<'a> Submission<'a> {
         let now = Instant::now();
         match &update {
             Update::Connected { open_time, round_trip_time } => {
-                self.exposure.handle_connected(key, *open_time);
+                self.admission_tracker.handle_connected(key, *open_time);
                 self.failover.handle_connected(now, key, *round_trip_time);
             }
             Update::Progress(progress) => self.failover.handle_progress(now, key, *progress),
@@ -346,11 +346,11 @@ impl<'a> Submission<'a> {
                 self.failover.handle_progress(now, key, progress);
                 self.failover.set_verifying(key, true);
             }
-            Update::Restarted(time) => self.exposure.handle_restart(key, *time),
+            Update::Restarted(time) => self.admission_tracker.handle_restart(key, *time),
             Update::Verifying(is_verifying) => self.failover.set_verifying(key, *is_verifying),
         }
         if let Some(kind) = to_event_kind(update) {
-            self.exposure.handle_admission(key);
+            self.admission_tracker.handle_admission(key);
             self.direct_attempts.handle_admission(self.guarantors[&key].index);
             self.report_event(key, kind);
         }

@@ -150,7 +150,7 @@ impl Uplink {
     pub fn record_feedback(
         &mut self,
         connection: ConnectionKey,
-        is_outsider: bool,
+        is_non_validator: bool,
         feedback: &Feedback,
         now: Instant,
     ) {
@@ -164,9 +164,9 @@ impl Uplink {
         if feedback.acked_bytes + feedback.lost_bytes <= feedback.mtu {
             return;
         }
-        // A slow path answers its own loss, and anyone can open slow connections as an outsider.
+        // A slow path answers its own loss, and anyone can open slow connections as a non-validator.
         // While only these send, their queues would look like the uplink's.
-        if (is_outsider || feedback.is_path_slow)
+        if (is_non_validator || feedback.is_path_slow)
             && (feedback.lost_bytes > 0 || feedback.queue_delay > QUEUE_THRESHOLD)
         {
             // Its earlier loss, from before it was known to be slow, is no evidence either.

@@ -33,9 +33,9 @@ impl Connection {
     /// Returns the ID of a new batch stream, unless QUIC must carry the stream.
     pub fn open_batch_stream(&mut self, now: Instant) -> Option<StreamId> {
         let side = self.quic.side();
-        let has_room = self.count_batch_streams(side) < MAX_LOCAL_STREAMS;
+        let has_capacity = self.count_batch_streams(side) < MAX_LOCAL_STREAMS;
         let session = self.get_usable_session(now)?;
-        has_room.then(|| {
+        has_capacity.then(|| {
             session.opened_counts[side as usize] += 1;
             StreamId::new(side, Dir::Uni, session.opened_counts[side as usize] - 1)
         })
@@ -211,8 +211,8 @@ impl Engine {
             connection.session.as_mut()?.opened_counts[side as usize] = new_indices.end;
             for id in new_indices.map(|index| StreamId::new(side, Dir::Uni, index)) {
                 let stream_key = self.insert_stream(key, id, TrafficClass::Reads, None, now);
-                // Batches lack the limits on outsiders, and QUIC's limit toward an unproven address.
-                match self.outsiders.contains(&key) {
+                // Batches lack the limits on non-validators, and QUIC's limit toward an unproven address.
+                match self.non_validators.contains(&key) {
                     true => self.discard_stream(stream_key),
                     false => self.start_unowned_timeout(stream_key),
                 }

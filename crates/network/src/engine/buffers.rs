@@ -2,7 +2,7 @@
 //!
 //! QUIC cannot retract flow-control credit, and an upload needs a large window from its first
 //! byte. So every peer gets the full window, and the limits apply to what is actually buffered.
-//! Outsiders have a limit of their own, so that they cannot displace validators.
+//! Non-validators have a limit of their own, so that they cannot displace validators.
 
 use std::time::{Duration, Instant};
 
@@ -18,7 +18,7 @@ const MAX_HANDLER_AGE: Duration = Duration::from_secs(15);
 /// The bytes that one connection buffers.
 #[derive(Default)]
 pub(super) struct Account {
-    is_outsider: bool,
+    is_non_validator: bool,
     /// An estimate of the stream data that quinn holds for this connection.
     pub unread_bytes: usize,
     /// Data of finished streams that their callers have dropped, and so no longer account for.
@@ -131,8 +131,8 @@ impl Engine {
     }
 
     /// Selects the limit that the connection's bytes count against.
-    pub(super) fn set_account_kind(&mut self, key: ConnectionKey, is_outsider: bool) {
-        self.update_account(key, |account| account.is_outsider = is_outsider);
+    pub(super) fn set_account_kind(&mut self, key: ConnectionKey, is_non_validator: bool) {
+        self.update_account(key, |account| account.is_non_validator = is_non_validator);
     }
 
     /// Credits all bytes of a connection that has ended.
@@ -145,9 +145,9 @@ impl Engine {
 
     fn update_account(&mut self, key: ConnectionKey, update: impl FnOnce(&mut Account)) {
         let account = &mut self.connections[key].account;
-        self.buffered_bytes[usize::from(account.is_outsider)] -= account.get_total_bytes();
+        self.buffered_bytes[usize::from(account.is_non_validator)] -= account.get_total_bytes();
         update(account);
-        self.buffered_bytes[usize::from(account.is_outsider)] += account.get_total_bytes();
+        self.buffered_bytes[usize::from(account.is_non_validator)] += account.get_total_bytes();
         account.handling_since =
             (account.handler_bytes > 0).then(|| account.handling_since.unwrap_or_else(get_now));
         account.buffering_since = (account.get_buffered_bytes() > 0)
@@ -156,15 +156,15 @@ impl Engine {
 
     /// Closes connections until the limit that `charged_key` counts against holds.
     fn enforce_buffer_limit(&mut self, charged_key: ConnectionKey, now: Instant) {
-        let (config, is_outsider) =
-            (self.settings.get_config(), self.connections[charged_key].account.is_outsider);
-        let max_bytes = match is_outsider {
-            true => config.outsider_limits.max_buffered_bytes,
+        let (config, is_non_validator) =
+            (self.settings.get_config(), self.connections[charged_key].account.is_non_validator);
+        let max_bytes = match is_non_validator {
+            true => config.non_validator_limits.max_buffered_bytes,
             false => config.max_validator_buffered_bytes,
         };
-        while self.buffered_bytes[usize::from(is_outsider)] > max_bytes
+        while self.buffered_bytes[usize::from(is_non_validator)] > max_bytes
             && let Some((key, _)) = (self.connections.iter())
-                .filter(|(_, connection)| connection.account.is_outsider == is_outsider)
+                .filter(|(_, connection)| connection.account.is_non_validator == is_non_validator)
                 .max_by_key(|(_, connection)| connection.account.get_eviction_rank(now))
         {
             self.evict_connection(key, now);

@@ -246,7 +246,7 @@ impl Engine {
         let connection = &mut *self.connections[key];
         let peer = connection.peer.filter(|id| {
             self.peers.get(&id.0).is_some_and(|peer| peer.is_validator)
-                && !self.outsiders.contains(&key)
+                && !self.non_validators.contains(&key)
         })?;
         let calls = connection.session.as_mut()?.calls.as_mut()?;
         let request = calls.insert_request_part(batch_number, info, offset, content)?;

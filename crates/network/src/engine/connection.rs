@@ -208,7 +208,7 @@ impl Engine {
         if !connection.is_established && !connection.is_dialed() {
             self.incoming_handshake_count -= 1;
         }
-        self.outsiders.remove(&key);
+        self.non_validators.remove(&key);
         self.end_session(key);
         self.clear_account(key);
         self.fail_streams(key, &error);

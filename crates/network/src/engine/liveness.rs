@@ -338,7 +338,7 @@ impl Engine {
         let streams = &self.connections[key].streams;
         if streams.iter().any(|(_, stream_key)| !self.streams[*stream_key].is_dormant) {
             Usage::Active
-        } else if streams.is_empty() && self.is_expendable(key) {
+        } else if streams.is_empty() && self.should_close_when_idle(key) {
             Usage::Expendable
         } else {
             Usage::Idle

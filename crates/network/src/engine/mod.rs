@@ -13,7 +13,7 @@ mod dialer;
 mod driver;
 mod events;
 mod liveness;
-mod outsiders;
+mod non_validators;
 mod peak_rate;
 mod peers;
 mod reassembly;
@@ -89,10 +89,10 @@ pub(crate) struct Engine {
     dialer: Dialer,
     prober: Prober,
     reset_limiter: ResetLimiter,
-    outsiders: BTreeSet<ConnectionKey>,
-    /// The outsiders whose connections are closed last, and when each was last named.
+    non_validators: BTreeSet<ConnectionKey>,
+    /// The non-validators whose connections are closed last, and when each was last named.
     reserved_peers: BTreeMap<ed25519::Public, Instant>,
-    /// The sums of the connections' accounts: of validators, then of outsiders.
+    /// The sums of the connections' accounts: of validators, then of non-validators.
     buffered_bytes: [usize; 2],
     /// The deadlines of streams that no caller holds. An entry may precede its stream's deadline.
     unowned_streams: BTreeSet<(Instant, StreamKey)>,
@@ -133,7 +133,7 @@ impl Engine {
             dialer: Dialer::new(settings.derive_seed("coreguard dial order")),
             prober: Prober::new(settings.get_local_id(), now),
             reset_limiter: ResetLimiter::default(),
-            outsiders: BTreeSet::new(),
+            non_validators: BTreeSet::new(),
             reserved_peers: BTreeMap::new(),
             buffered_bytes: [0; 2],
             unowned_streams: BTreeSet::new(),
@@ -180,7 +180,7 @@ impl Engine {
         EndpointStats {
             connected_validators,
             unreachable_validators,
-            outsider_connections: self.outsiders.len(),
+            non_validator_connections: self.non_validators.len(),
             connection_count: self.connections.len(),
             stream_count: self.streams.len(),
             send_rate_mbit: self.get_send_rate_mbit().into(),

@@ -243,7 +243,7 @@ impl Engine {
     }
 
     /// Returns whether the connection is closed once idle: all are but the one to each validator.
-    pub(super) fn is_expendable(&self, key: ConnectionKey) -> bool {
+    pub(super) fn should_close_when_idle(&self, key: ConnectionKey) -> bool {
         let peer = self.connections[key].peer.and_then(|id| self.peers.get(&id.0));
         !peer.is_some_and(|peer| peer.is_validator && peer.connection == Some(key))
     }
@@ -254,7 +254,7 @@ impl Engine {
         }
     }
 
-    /// Makes an accepted connection part of the mesh, or subjects it to the limits on outsiders.
+    /// Makes an accepted connection part of the mesh, or subjects it to the limits on non-validators.
     pub(super) fn classify_accepted(&mut self, key: ConnectionKey, now: Instant) {
         let connection = &self.connections[key];
         let Some(id) = connection.peer else { return };
@@ -263,11 +263,11 @@ impl Engine {
             && id != self.settings.get_local_id()
             && connection.get_handshake().is_some_and(|handshake| !handshake.is_builder);
         if is_mesh_connection {
-            self.outsiders.remove(&key);
+            self.non_validators.remove(&key);
             self.set_account_kind(key, false);
             self.attach_accepted(id, key, now);
         } else {
-            self.admit_outsider(key, now);
+            self.admit_non_validator(key, now);
         }
     }
 

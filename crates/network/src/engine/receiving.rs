@@ -229,6 +229,6 @@ mod tests {
         }
         sleep(Duration::from_secs(40)).await;
         assert!(!engine.lock().is_closed, "the driver has ended");
-        assert_eq!(engine.lock().get_stats().outsider_connections, 0);
+        assert_eq!(engine.lock().get_stats().non_validator_connections, 0);
     }
 }

@@ -28,7 +28,7 @@ use crate::{
 
 /// A queue of at most this many bytes bypasses the scheduler and the pacer.
 const MAX_BYPASS_BYTES: usize = 4 << 10;
-/// Reads, background traffic and outsiders bypass with at most one part in this many of the uplink.
+/// Reads, background traffic and non-validators bypass with at most one part in this many of the uplink.
 const BYPASS_RATE_DIVISOR: f64 = 4.0;
 /// The burst of those, at their part of the uplink.
 pub(super) const MAX_BYPASS_BACKLOG: Duration = Duration::from_millis(500);
@@ -276,7 +276,9 @@ impl Engine {
     /// ones, so without a limit small reads would starve the higher classes.
     fn admit_bypass(&mut self, key: StreamKey, now: Instant) -> bool {
         let stream = &self.streams[key];
-        if stream.send.class < TrafficClass::Reads && !self.outsiders.contains(&stream.connection) {
+        if stream.send.class < TrafficClass::Reads
+            && !self.non_validators.contains(&stream.connection)
+        {
             return true;
         }
         let wire_bytes = stream.send.queued_bytes + PACKET_OVERHEAD + UDP_OVERHEAD;
@@ -463,7 +465,7 @@ impl Engine {
     ) -> Option<Feedback> {
         let feedback = self.connections[key].path.take_feedback(now)?;
         self.stats.lost_bytes += feedback.lost_bytes;
-        self.uplink.record_feedback(key, self.outsiders.contains(&key), &feedback, now);
+        self.uplink.record_feedback(key, self.non_validators.contains(&key), &feedback, now);
         // The position of a shard depends on its connection's bytes in flight.
         for index in 0..self.connections[key].streams.len() {
             let (_, stream_key) = self.connections[key].streams[index];

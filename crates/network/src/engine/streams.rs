@@ -296,8 +296,8 @@ impl Engine {
         if self.connections[connection_key].error.is_some() {
             return;
         }
-        let max_streams = match self.outsiders.contains(&connection_key) {
-            true => self.settings.get_config().outsider_limits.max_streams,
+        let max_streams = match self.non_validators.contains(&connection_key) {
+            true => self.settings.get_config().non_validator_limits.max_streams,
             false => MAX_VALIDATOR_STREAMS,
         };
         loop {

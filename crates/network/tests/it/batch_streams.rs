@@ -195,7 +195,7 @@ async fn request_right_after_the_handshake_is_not_lost() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn stream_of_an_outsider_is_cancelled_unread() {
+async fn stream_of_a_non_validator_is_cancelled_unread() {
     let network = Network::new(1);
     let [client, server] = [0, 1].map(|index| start_server(&network, index));
     client.set_validators([&client, &server].map(get_details).into());
@@ -204,7 +204,10 @@ async fn stream_of_an_outsider_is_cancelled_unread() {
     let result = create_shard_request().send(&client, &get_details(&server)).await;
 
     assert_eq!(result, Err(Error::Reset(CANCELLED)));
-    assert_eq!((server.get_stats().stream_count, server.get_stats().outsider_connections), (0, 1));
+    assert_eq!(
+        (server.get_stats().stream_count, server.get_stats().non_validator_connections),
+        (0, 1)
+    );
 }
 
 #[tokio::test(start_paused = true)]

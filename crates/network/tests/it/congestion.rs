@@ -193,7 +193,7 @@ async fn node_regains_its_rate_when_a_throttle_ends() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn slow_outsiders_do_not_reduce_the_rate_of_the_node() {
+async fn slow_non_validators_do_not_reduce_the_rate_of_the_node() {
     let network = Network::new(1);
     let [servers, peers] = [0, 1].map(|index| [start_server(&network, index)]);
     let link = Link { mbit: 10, ..create_link() };

@@ -10,7 +10,7 @@ mod fixtures;
 mod handshakes;
 mod missing_resets;
 mod mtu;
-mod outsiders;
+mod non_validators;
 mod parity;
 mod rebinding;
 mod reordering;

@@ -23,7 +23,7 @@ struct Progress {
     /// The latest `agreement`, also while the clock is distrusted.
     last_agreement: Option<TokioClock>,
     /// Whether R peers have ever disagreed with the clock.
-    was_distrusted: bool,
+    has_failed_clock_check: bool,
     /// As `agreement`, for two thirds of the validators, this one included.
     expiry_agreement: Option<TokioClock>,
     /// The same for a quorum that has this time as its floor, so that its slots never occur again.
@@ -49,14 +49,14 @@ impl ClockAgreement {
 
     /// Returns the local time, but while the clock differs from the last agreed reading, that
     /// reading. It ignores a step until peers confirm it, and is `None` before the first agreement.
-    pub fn get_steady_time(&self) -> Option<Duration> {
+    pub fn get_last_confirmed_time(&self) -> Option<Duration> {
         let (reading, time) = (self.progress.borrow().last_agreement?.now(), self.clock.now());
         Some(if time.abs_diff(reading) > MAX_CLOCK_SKEW { reading } else { time })
     }
 
     /// Returns whether R peers have ever disagreed with the clock.
-    pub fn was_distrusted(&self) -> bool {
-        self.progress.borrow().was_distrusted
+    pub fn has_failed_clock_check(&self) -> bool {
+        self.progress.borrow().has_failed_clock_check
     }
 
     /// Returns whether two thirds of the validators have confirmed the clock since it last jumped.
@@ -97,16 +97,16 @@ impl ClockAgreement {
         self.wait_for_time(Self::get_agreed_time).await
     }
 
-    pub async fn wait_for_steady_time(&self) -> Duration {
-        self.wait_for_time(Self::get_steady_time).await
+    pub async fn wait_for_confirmed_time(&self) -> Duration {
+        self.wait_for_time(Self::get_last_confirmed_time).await
     }
 
-    /// As [`Self::wait_for_steady_time`], but returns at `deadline` if too few peers have answered
+    /// As [`Self::wait_for_confirmed_time`], but returns at `deadline` if too few peers have answered
     /// by then to confirm or to distrust the clock.
     pub async fn wait_for_clock_check(&self, deadline: Instant) {
-        let is_late = timeout_at(deadline, self.wait_for_steady_time()).await.is_err();
-        if is_late && self.was_distrusted() {
-            self.wait_for_steady_time().await;
+        let is_late = timeout_at(deadline, self.wait_for_confirmed_time()).await.is_err();
+        if is_late && self.has_failed_clock_check() {
+            self.wait_for_confirmed_time().await;
         }
     }
 
@@ -145,10 +145,10 @@ impl ClockAgreement {
         self.progress.send_modify(|progress| progress.expiry_agreement = Some(reading));
     }
 
-    pub(super) fn distrust_clock(&self) {
+    pub(super) fn record_failed_clock_check(&self) {
         self.progress.send_modify(|progress| {
             (progress.agreement, progress.floor_agreement) = (None, None);
-            progress.was_distrusted = true;
+            progress.has_failed_clock_check = true;
         });
     }
 }

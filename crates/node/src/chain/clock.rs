@@ -95,7 +95,7 @@ impl ClockChecker {
                     disagreeing_count,
                     "peers disagree with the local clock; signing is suspended"
                 );
-                self.chain.agreement.distrust_clock();
+                self.chain.agreement.record_failed_clock_check();
                 agreeing.clear();
                 retry_delay = MAX_CLOCK_RETRY_DELAY.max(parameters.slot_duration() / 2);
             }

@@ -140,7 +140,7 @@ enum Step {
     ConfirmFloor,
 }
 
-pub struct FloorKeeper {
+pub struct TimeFloorService {
     chain: Arc<Chain>,
     peers: Peers,
     files: Arc<StateFiles>,
@@ -154,7 +154,7 @@ pub struct FloorKeeper {
     head_time: Mutex<Duration>,
 }
 
-impl FloorKeeper {
+impl TimeFloorService {
     pub fn start(
         peers: Peers,
         files: Arc<StateFiles>,

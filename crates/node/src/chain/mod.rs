@@ -37,7 +37,7 @@ use tokio::time::Instant;
 pub use self::{
     agreement::ClockAgreement,
     clock::ClockChecker,
-    floor::{FloorKeeper, SavedFloor},
+    floor::{SavedFloor, TimeFloorService},
     peers::{Peers, RosterConnections},
     retention::load_earlier_retention_time,
     schedule::ScheduleFollower,

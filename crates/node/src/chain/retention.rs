@@ -91,7 +91,7 @@ impl Chain {
     /// confirmed it, and the head of another branch can have expired slots that this one reuses.
     pub fn get_deleting_head(&self) -> Option<Header> {
         let is_confirmed = self.ledger.holdings.lock().is_head_confirmed();
-        let (parameters, time) = (self.parameters(), self.agreement.get_steady_time()?);
+        let (parameters, time) = (self.parameters(), self.agreement.get_last_confirmed_time()?);
         // The leader's clock may already be in the next slot.
         let max_start =
             parameters.get_oldest_retained_anchor(parameters.get_slot(time).saturating_add(1));

@@ -15,7 +15,7 @@ use coreguard_runtime::{Pool, run_blocking, run_durable_write};
 use rand::Rng;
 use tokio::time::{Instant, sleep};
 
-use super::{Chain, FloorKeeper, Peers, ScheduleLog};
+use super::{Chain, Peers, ScheduleLog, TimeFloorService};
 use crate::{
     limits::MemoryBudget,
     request::{Call, RequestError},
@@ -46,7 +46,7 @@ impl ScheduleFollower {
         peers: Peers,
         log: ScheduleLog,
         bootstrap_peers: Vec<PeerDetails>,
-        floor_keeper: Arc<FloorKeeper>,
+        time_floor_service: Arc<TimeFloorService>,
         supervisor: &Supervisor,
     ) -> Arc<Self> {
         let Peers { chain, endpoint } = peers.clone();
@@ -72,7 +72,7 @@ impl ScheduleFollower {
         supervisor.spawn_service("mesh", this.clone().follow_epochs());
         supervisor.spawn_service("schedule storage", this.clone().save_new_records());
         supervisor.spawn_service("schedule sync", this.clone().follow_claims());
-        supervisor.spawn_service("schedule check", this.clone().follow_heads(floor_keeper));
+        supervisor.spawn_service("schedule check", this.clone().follow_heads(time_floor_service));
         if !this.bootstrap_peers.is_empty() {
             supervisor.spawn_service("bootstrap", this.clone().follow_bootstrap_peers());
         }

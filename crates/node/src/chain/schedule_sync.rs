@@ -16,7 +16,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use super::{Chain, FloorKeeper, ScheduleFollower};
+use super::{Chain, ScheduleFollower, TimeFloorService};
 use crate::timing::CLOCK_CHECK_INTERVAL;
 
 /// Paces the search for a head while the clock is unconfirmed, or the head is unconfirmed or old.
@@ -97,7 +97,7 @@ impl ScheduleFollower {
 
     /// Compares the time and the records with the ledger. Returns, which stops the node, once it has
     /// replaced the stored records: every task assumes that records never change.
-    pub(super) async fn follow_heads(self: Arc<Self>, floor_keeper: Arc<FloorKeeper>) {
+    pub(super) async fn follow_heads(self: Arc<Self>, time_floor_service: Arc<TimeFloorService>) {
         let (chain, mut retry_index) = (&self.peers.chain, 0);
         let mut rng = chain.create_rng("heads");
         // The hash of the last head that has matched, and the end of the schedule when one last did not.
@@ -113,7 +113,7 @@ impl ScheduleFollower {
             } else {
                 retry_index += 1;
                 let peers = self.select_peers(&mut rng);
-                let polls = peers.iter().map(|peer| self.poll_head(peer, &floor_keeper));
+                let polls = peers.iter().map(|peer| self.poll_head(peer, &time_floor_service));
                 heads.extend(join_all(polls).await.into_iter().flatten());
             }
             heads.retain(|head| Some(head.schedule_hash) != checked_hash);
@@ -142,7 +142,11 @@ impl ScheduleFollower {
     }
 
     /// Returns the unverified head of `peer`. If that proves a later time, it raises the floor.
-    async fn poll_head(&self, peer: &PeerDetails, floor_keeper: &FloorKeeper) -> Option<Header> {
+    async fn poll_head(
+        &self,
+        peer: &PeerDetails,
+        time_floor_service: &TimeFloorService,
+    ) -> Option<Header> {
         let (chain, claimed) = (&self.peers.chain, self.fetcher.fetch_claimed_header(peer).await?);
         chain.note_claim(peer, claimed.schedule_end_epoch);
         if claimed.has_records_of(&chain.schedule)
@@ -150,7 +154,7 @@ impl ScheduleFollower {
             && let Some(head) = self.fetcher.fetch_verified_head(peer).await
             && head.header.has_records_of(&chain.schedule)
         {
-            floor_keeper.raise_floor(&head.header);
+            time_floor_service.raise_floor(&head.header);
         }
         Some(claimed)
     }

@@ -104,9 +104,9 @@ impl Verdicts {
 
     /// Records the `verdict` of a failed repair. An undecided shard is polled at once.
     pub fn insert(&mut self, position: ListPosition, verdict: Verdict, slot_duration: Duration) {
-        let has_room = self.entries.len() < MAX_VERDICT_COUNT;
+        let has_capacity = self.entries.len() < MAX_VERDICT_COUNT;
         let old_verdict = self.get(position);
-        if old_verdict.is_some() || has_room {
+        if old_verdict.is_some() || has_capacity {
             // A poll or the ledger knows more than the failure of an attempt.
             if !old_verdict.is_some_and(Verdict::is_unrecoverable) {
                 let due_time = (verdict == Verdict::Undecided).then(Instant::now);

@@ -15,14 +15,14 @@ use super::{
     record::decode_guarantee,
     throughput::{Amount, Throughput},
 };
-use crate::{limits::PeerTurns, request::RequestError, timing::REPAIR_TIMEOUT};
+use crate::{limits::PerPeerMutex, request::RequestError, timing::REPAIR_TIMEOUT};
 
 #[derive(Default)]
 pub struct Transfers {
     /// The shards that are being copied from their signers.
     claims: Claims,
     /// A pull reserves memory that imports share, and its announcer may never answer.
-    pub(super) pulls: PeerTurns,
+    pub(super) pulls: PerPeerMutex,
     pub(super) throughput: Mutex<Throughput>,
 }
 

@@ -18,7 +18,7 @@ use tokio::time::timeout;
 use crate::{
     chain::Chain,
     custody::{Arrival, Custody, Origin},
-    limits::{MemoryBudget, PeerTurns},
+    limits::{MemoryBudget, PerPeerMutex},
     request::{Request, RequestError},
     signer::Signer,
 };
@@ -37,7 +37,7 @@ pub struct Assurer {
     shard_memory: MemoryBudget,
     early_memory: MemoryBudget,
     /// A batch has hundreds of signatures to verify, in little memory.
-    batch_turns: PeerTurns,
+    batch_mutex: PerPeerMutex,
 }
 
 impl Assurer {
@@ -51,7 +51,7 @@ impl Assurer {
 
             shard_memory,
             early_memory,
-            batch_turns: PeerTurns::default(),
+            batch_mutex: PerPeerMutex::default(),
         })
     }
 
@@ -158,7 +158,7 @@ impl Assurer {
         let (message, _memory) =
             request.receive_reserved(&self.shard_memory, MAX_BATCH_LEN).await?;
         request.receive_end().await?;
-        let assurances = self.batch_turns.run(request.peer, || self.assure_batch(&message)).await?;
+        let assurances = self.batch_mutex.run(request.peer, || self.assure_batch(&message)).await?;
         request.reply(&assurances).await
     }
 

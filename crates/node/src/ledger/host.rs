@@ -23,7 +23,7 @@ impl Host for Ledger {
 
     fn get_origin(&self) -> Option<Origin> {
         let chain = &self.handles.peers.chain;
-        let time = chain.agreement.get_steady_time()?;
+        let time = chain.agreement.get_last_confirmed_time()?;
         let slot = chain.parameters().get_slot(time);
         let epoch = chain.get_latest_epoch(chain.parameters().get_epoch_index(slot));
         let record = chain.schedule.find_record(epoch.index())?;

@@ -59,7 +59,7 @@ use crate::{
     Settings,
     chain::Peers,
     custody::Custody,
-    limits::PeerTurns,
+    limits::PerPeerMutex,
     request::RequestError,
     supervisor::Supervisor,
     timing::{PART_TIMEOUT, PEER_REQUEST_TIMEOUT},
@@ -124,9 +124,9 @@ pub struct Ledger {
     sync_peers: Mutex<BTreeSet<Public>>,
     sync_signal: Notify,
     /// A peer has one message in progress, which bounds `commands`.
-    deliveries: PeerTurns,
+    deliveries: PerPeerMutex,
     /// A peer has one long reply in progress, from its creation until the transport has taken it.
-    queries: PeerTurns,
+    queries: PerPeerMutex,
     /// A reply that copies the state is built for one peer at a time.
     large_replies: Semaphore,
     /// Set once the driver has opened its files.
@@ -138,7 +138,7 @@ pub struct Ledger {
     /// Events are read for one peer at a time.
     event_replies: Semaphore,
     /// As `queries`, for events, whose replies are sent at the lowest priority.
-    event_queries: PeerTurns,
+    event_queries: PerPeerMutex,
     reads: reads::Reads,
 }
 
@@ -156,15 +156,15 @@ impl Ledger {
             conflict_height: AtomicU64::default(),
             sync_peers: Mutex::default(),
             sync_signal: Notify::new(),
-            deliveries: PeerTurns::default(),
-            queries: PeerTurns::default(),
+            deliveries: PerPeerMutex::default(),
+            queries: PerPeerMutex::default(),
             large_replies: Semaphore::new(1),
             events: SetOnce::new(),
             flush_signal: Notify::new(),
             gap_signal: Notify::new(),
             missing_event_count: AtomicU64::default(),
             event_replies: Semaphore::new(1),
-            event_queries: PeerTurns::default(),
+            event_queries: PerPeerMutex::default(),
             reads: reads::Reads::default(),
         });
         let supervisor = &this.handles.supervisor;

@@ -19,7 +19,7 @@ use tokio::{
 };
 
 use super::{EventStore, Ledger};
-use crate::{limits::PeerTurns, timing::PEER_REQUEST_TIMEOUT};
+use crate::{limits::PerPeerMutex, timing::PEER_REQUEST_TIMEOUT};
 
 /// Further replies for one head are not kept. It admits a page of each of 341 cores at full load.
 const MAX_CACHED_BYTES: usize = 4 << 20;
@@ -30,15 +30,15 @@ const MAX_ENCODER_BACKLOG: Duration = Duration::from_secs(2);
 /// The validator's side of [`Read`].
 pub struct Reads {
     head: watch::Sender<Option<Arc<ServedHead>>>,
-    turns: PeerTurns,
+    peer_mutex: PerPeerMutex,
     /// All clients together occupy one thread, for a share of the time.
     encoder: Arc<tokio::sync::Mutex<RateLimiter>>,
 }
 
 impl Default for Reads {
     fn default() -> Self {
-        let (head, turns) = Default::default();
-        Self { head, turns, encoder: Arc::new(RateLimiter::new(MAX_ENCODER_BACKLOG).into()) }
+        let (head, peer_mutex) = Default::default();
+        Self { head, peer_mutex, encoder: Arc::new(RateLimiter::new(MAX_ENCODER_BACKLOG).into()) }
     }
 }
 
@@ -153,6 +153,6 @@ impl Ledger {
             };
             run_blocking(Pool::Short, encode).await.ok_or(Reason::NotSynced)
         };
-        self.reads.turns.run_or_refuse(peer, PEER_REQUEST_TIMEOUT, encode_reply).await?
+        self.reads.peer_mutex.run_or_refuse(peer, PEER_REQUEST_TIMEOUT, encode_reply).await?
     }
 }

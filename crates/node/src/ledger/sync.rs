@@ -103,7 +103,7 @@ impl Ledger {
         let mut warning_time = Instant::now() + PREDECESSOR_WARNING_INTERVAL;
         let mut claims_epoch_index = None;
         loop {
-            let slot = parameters.get_slot(chain.agreement.wait_for_steady_time().await);
+            let slot = parameters.get_slot(chain.agreement.wait_for_confirmed_time().await);
             let epoch_index = parameters.get_epoch_index(slot);
             let epoch = chain.get_latest_epoch(epoch_index);
             // A term begins with an epoch, and `set_start_slot` requires claims from after its start.

@@ -4,14 +4,14 @@ mod eviction;
 mod load;
 mod memory;
 mod per_peer;
+mod per_peer_mutex;
 mod reply_delay;
 mod retry;
-mod turns;
 
 pub use self::{
     eviction::{EvictablePermit, EvictingBudget, Transfer},
     load::LoadMonitor,
     memory::{MemoryBudget, MemoryPermit},
+    per_peer_mutex::PerPeerMutex,
     retry::Urgency,
-    turns::PeerTurns,
 };

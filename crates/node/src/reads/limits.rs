@@ -12,7 +12,7 @@ use tokio::{
 };
 
 use crate::{
-    limits::{EvictablePermit, EvictingBudget, MemoryBudget, PeerTurns, Transfer},
+    limits::{EvictablePermit, EvictingBudget, MemoryBudget, PerPeerMutex, Transfer},
     timing::{MAX_READ_QUEUE_TIME, READ_RETRY_DELAY},
 };
 
@@ -32,7 +32,7 @@ pub struct Lane {
     client_jobs: Semaphore,
     validator_memory: EvictingBudget,
     client_memory: EvictingBudget,
-    turns: PeerTurns,
+    peer_mutex: PerPeerMutex,
     link_mbit: u32,
     cache_rate: Mutex<RateLimiter>,
 }
@@ -60,7 +60,7 @@ impl Lane {
             validator_memory: create_budget(Duration::ZERO),
             // An eviction wastes a partial reply, so a burst of readers first gets time to pass.
             client_memory: create_budget(MAX_READ_QUEUE_TIME / 2),
-            turns: PeerTurns::default(),
+            peer_mutex: PerPeerMutex::default(),
             link_mbit,
             cache_rate: Mutex::new(RateLimiter::new(max_cache_backlog)),
         }
@@ -83,7 +83,7 @@ impl Quota<'_> {
             let thread = self.lane.threads.clone().acquire_owned().await;
             run_blocking(Pool::Short, move || (job(), thread)).await.0
         };
-        self.lane.turns.run(self.peer, run).await
+        self.lane.peer_mutex.run(self.peer, run).await
     }
 
     /// Holds the memory for a reply of `len` bytes, in place of the previous reservation. It waits

@@ -26,7 +26,7 @@ impl Session {
     pub async fn catch_up(self: Arc<Self>) {
         let (timing, mut rng) =
             (self.lottery.timing(), self.handles.chain.create_rng("ticket peers"));
-        let now = self.wait_for_steady_time().await;
+        let now = self.wait_for_confirmed_time().await;
         if (timing.window_start..timing.window_end).contains(&now) {
             self.sleep_until(timing.reachable_from()).await;
             self.merge_pools(PEER_COUNT, timing.window_end, &mut rng).await;

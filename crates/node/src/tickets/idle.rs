@@ -24,7 +24,7 @@ pub async fn run_when_idle<T: Send + 'static>(
         run_blocking(pool, move || job.upgrade().map(|job| job()))
     };
     let fallback = async {
-        wait_for_punctual_timers(timeout / PUNCTUAL_TIMER_COUNT).await;
+        wait_for_low_timer_latency(timeout / PUNCTUAL_TIMER_COUNT).await;
         run_copy(Pool::Background).await
     };
     let output = tokio::select! {
@@ -48,12 +48,12 @@ pub async fn run_unless_busy<T: Send + 'static>(
     }
 }
 
-async fn wait_for_punctual_timers(interval: Duration) {
-    let mut punctual_count = 0;
-    while punctual_count < PUNCTUAL_TIMER_COUNT {
+async fn wait_for_low_timer_latency(interval: Duration) {
+    let mut on_time_count = 0;
+    while on_time_count < PUNCTUAL_TIMER_COUNT {
         let deadline = Instant::now() + interval;
         sleep_until(deadline).await;
-        punctual_count = if deadline.elapsed() <= MAX_TIMER_LAG { punctual_count + 1 } else { 0 };
+        on_time_count = if deadline.elapsed() <= MAX_TIMER_LAG { on_time_count + 1 } else { 0 };
     }
 }
 
@@ -69,7 +69,7 @@ mod tests {
     const TIMEOUT: Duration = Duration::from_secs(6);
 
     #[tokio::test(start_paused = true)]
-    async fn starved_job_is_repeated_only_once_timers_are_punctual() {
+    async fn starved_job_is_repeated_only_once_timer_latency_is_low() {
         enable_inline_execution_with_latency(|pool| {
             1_000 * TIMEOUT * u32::from(pool == Pool::Idle)
         });

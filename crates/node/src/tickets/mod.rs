@@ -68,7 +68,7 @@ impl Handles {
     /// Before the first agreement it is the local clock. That may decide whether to serve a request,
     /// but each task runs only once, and so waits for the agreement or [`Self::wait_for_clock_check`].
     fn now(&self) -> Duration {
-        self.chain.agreement.get_steady_time().unwrap_or_else(|| self.chain.now())
+        self.chain.agreement.get_last_confirmed_time().unwrap_or_else(|| self.chain.now())
     }
 
     /// Waits for the first agreement, unless too few peers answer. A sender that is alone must still

@@ -23,7 +23,7 @@ use super::{
     recipient::{MAX_QUEUED_TICKETS_PER_PEER, TicketQueue, process_batches},
 };
 use crate::{
-    limits::PeerTurns,
+    limits::PerPeerMutex,
     request::{Request, RequestError},
 };
 
@@ -49,7 +49,7 @@ pub struct Session {
     proof_permits: Semaphore,
     /// Limits each peer to one of `proof_permits`, and puts its queued proofs under the penalty for
     /// its earlier ones.
-    proof_turns: PeerTurns,
+    proof_mutex: PerPeerMutex,
 }
 
 impl Session {
@@ -87,7 +87,7 @@ impl Session {
             verifier: same_ring.map(|previous| previous.verifier.clone()).unwrap_or_default(),
             penalties: Penalties::new(lottery.timing()).into(),
             proof_permits: Semaphore::new(MAX_QUEUED_PROOFS),
-            proof_turns: PeerTurns::default(),
+            proof_mutex: PerPeerMutex::default(),
             handles,
             lottery,
             pool,
@@ -124,8 +124,8 @@ impl Session {
     }
 
     /// Returns the time once peers have confirmed the clock for the first time.
-    pub async fn wait_for_steady_time(&self) -> Duration {
-        self.handles.chain.agreement.wait_for_steady_time().await
+    pub async fn wait_for_confirmed_time(&self) -> Duration {
+        self.handles.chain.agreement.wait_for_confirmed_time().await
     }
 
     /// Reads the clock once per slot, because it may be set meanwhile.
@@ -213,7 +213,7 @@ impl Session {
                 Reason::BadTicket.into()
             })
         };
-        self.proof_turns.run(self.lottery.get_participant(peer).to_peer().id, queue_check).await
+        self.proof_mutex.run(self.lottery.get_participant(peer).to_peer().id, queue_check).await
     }
 
     /// Counts an expensive request of participant `peer` like an invalid proof.
@@ -246,7 +246,7 @@ impl Session {
         let Some(index) = self.lottery.find_participant(&self.handles.chain.own_key) else {
             return;
         };
-        let now = self.wait_for_steady_time().await;
+        let now = self.wait_for_confirmed_time().await;
         let start_time = now.saturating_sub(self.handles.start_instant.elapsed());
         if now < timing.window_end {
             let count = parameters.validator_count;

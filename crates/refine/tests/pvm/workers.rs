@@ -165,7 +165,7 @@ fn paused_workers_do_not_block_another_program() {
 }
 
 #[test]
-fn pause_before_the_greeting_stops_the_worker() {
+fn pause_before_the_handshake_stops_the_worker() {
     let (bundle, control) = (build_bundle(&[build_pages_loop()]), RefineControl::default());
     control.pause();
     let thread = thread::spawn({

@@ -24,7 +24,7 @@ const MAX_SAMPLE_INTERVAL: Duration = Duration::from_secs(2);
 const MIN_LINK_RATE: f64 = 16_000.0;
 /// While other downloads keep the link busy, a transfer of this age is overdue if the
 /// fastest one had `MAX_SLOWDOWN` times its rate.
-const LAGGARD_AGE: Duration = Duration::from_secs(3);
+const MIN_SLOW_TRANSFER_AGE: Duration = Duration::from_secs(3);
 const MAX_SLOWDOWN: f64 = 8.0;
 /// About what a peer sends before its congestion control has any feedback.
 const BURST_LEN: usize = 32 << 10;
@@ -242,11 +242,11 @@ impl Transfers {
             // The end of the stream can be withheld too.
             transfer.remaining_len = self.reply_len.saturating_sub(received_len).max(1);
             transfer.remaining_secs = transfer.remaining_len as f64 / rate;
-            let is_laggard = is_link_shared
-                && age >= LAGGARD_AGE
+            let is_slow_transfer = is_link_shared
+                && age >= MIN_SLOW_TRANSFER_AGE
                 && rate * MAX_SLOWDOWN <= self.peak_transfer_rate;
             transfer.is_overdue = transfer.remaining_secs > restart_secs
-                && (transfer.is_overdue || has_spare_capacity || is_laggard);
+                && (transfer.is_overdue || has_spare_capacity || is_slow_transfer);
         }
     }
 

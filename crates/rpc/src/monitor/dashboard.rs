@@ -21,7 +21,7 @@ use super::{
     holders::NetworkRepair,
     ledger::LedgerHealth,
     overload::Overload,
-    survey::{Survey, get_survey_interval},
+    status_poll::{StatusPoll, get_survey_interval},
 };
 use crate::{
     backend::Backend,
@@ -175,7 +175,7 @@ impl Backend {
     }
 
     /// Returns the last survey, or an empty one if that is older than those of an open page.
-    async fn fetch_current_survey(&self) -> Survey {
+    async fn fetch_current_survey(&self) -> StatusPoll {
         let (monitor, now) = (&self.monitor, Instant::now());
         let start_instant = {
             let mut viewing = monitor.viewing.lock();

@@ -6,7 +6,7 @@ use coreguard_node::{Node, Status};
 use coreguard_protocol::{ChainView, CoreIndex, Slot, ValIndex};
 use serde::Serialize;
 
-use super::survey::{Condition, Survey};
+use super::status_poll::{Condition, StatusPoll};
 
 /// A guarantee needs two of the three guarantors.
 const MIN_FAULTY_COUNT: usize = 2;
@@ -64,7 +64,7 @@ struct Stall {
 }
 
 impl Health {
-    pub fn assess(node: &Node, status: &Status, survey: &Survey) -> Self {
+    pub fn assess(node: &Node, status: &Status, survey: &StatusPoll) -> Self {
         let (parameters, slot) = (node.schedule().parameters(), status.slot);
         let mut health = Self {
             slot,

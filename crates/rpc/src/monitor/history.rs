@@ -16,7 +16,7 @@ use super::{
     health::Health,
     overload::OverloadTracker,
     package::{Arrival, Evidence, HolderCount},
-    survey::Survey,
+    status_poll::StatusPoll,
 };
 use crate::views::to_ms;
 
@@ -51,7 +51,7 @@ pub struct History {
     is_in_outage: bool,
     /// Finished work as a guarantor, oldest first.
     timelines: VecDeque<Timeline>,
-    pub survey: Survey,
+    pub survey: StatusPoll,
     pub overload_tracker: OverloadTracker,
 }
 
@@ -67,7 +67,7 @@ impl History {
             health_by_slot: BTreeMap::new(),
             is_in_outage: false,
             timelines: VecDeque::new(),
-            survey: Survey::default(),
+            survey: StatusPoll::default(),
             overload_tracker: OverloadTracker::default(),
         }
     }

@@ -9,7 +9,7 @@ use coreguard_protocol::{
 };
 use coreguard_request::methods::CheckShards;
 
-use super::survey::query_peers;
+use super::status_poll::query_peers;
 
 /// The state of repair at the validators that have answered a survey.
 #[derive(Clone, Copy)]

@@ -211,7 +211,7 @@ impl Backend {
             ("recovery_threshold", "Holders that a read needs", parameters.recovery_threshold() as u64),
             ("connected_validators", "Other current validators that are connected", connections.connected_count as u64),
             ("unreachable_validators", "Other current validators that do not answer", connections.unreachable_count as u64),
-            ("client_connections", "Connections from builders and readers", network.outsider_connections as u64),
+            ("client_connections", "Connections from builders and readers", network.non_validator_connections as u64),
             ("send_rate_bytes_per_second", "The current limit on sending", network.send_rate_mbit * 125_000),
             ("unsynced_slots", "Retained slots that remain to be backfilled", custody.unsynced_slot_count.into()),
             ("missing_shards", "Retained guarantees whose shard remains to be restored", custody.missing_shard_count),

@@ -12,7 +12,7 @@ mod metrics;
 mod overload;
 mod package;
 mod readiness;
-mod survey;
+mod status_poll;
 
 use std::{sync::Arc, time::Duration};
 

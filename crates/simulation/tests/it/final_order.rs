@@ -222,7 +222,7 @@ fn followers_do_not_displace_the_connection_of_a_builder() {
         cluster.wait_slots(3).await;
         let dial_count = builder.endpoint().get_stats().dial_count;
         let (peer, mut readers) = (coreguard_simulation::get_peer(lead), Vec::new());
-        for _ in 0..=coreguard_network::OutsiderLimits::default().max_connections {
+        for _ in 0..=coreguard_network::NonValidatorLimits::default().max_connections {
             let reader = cluster.create_client();
             reader.endpoint().connect(&peer).await.unwrap();
             readers.push(reader);

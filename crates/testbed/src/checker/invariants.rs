@@ -7,7 +7,7 @@ use coreguard_protocol::{ValIndex, WorkReportHash, hex::to_hex};
 use super::{Check, MergedRun, Tally, ledger::check_ledger};
 use crate::{
     scenario::FaultKind,
-    summary::{GuaranteeSighting, SignatureDeparture, Summary},
+    summary::{GuaranteeObservation, SignatureDeparture, Summary},
     tickets,
 };
 
@@ -54,8 +54,8 @@ fn check_signing_times(run: &MergedRun, tally: &mut Tally) {
         departures.entry(key).or_default().push(signature.run_slot);
     }
     let delay_slots = RECORDING_DELAY_MS / f64::from(run.scenario.cluster.slot_ms);
-    for sighting in &run.records.guarantees {
-        let GuaranteeSighting { signer, report_hash, signing_ranges, .. } = sighting;
+    for observation in &run.records.guarantees {
+        let GuaranteeObservation { signer, report_hash, signing_ranges, .. } = observation;
         let slots = departures.get(&(*signer, *report_hash)).map_or(&[][..], Vec::as_slice);
         let is_allowed = |run_slot: &f64| {
             (signing_ranges.iter())
@@ -68,7 +68,7 @@ fn check_signing_times(run: &MergedRun, tally: &mut Tally) {
                 to_hex(report_hash)
             )
         });
-        tally.record(sighting.run_slot, result);
+        tally.record(observation.run_slot, result);
     }
 }
 
@@ -76,7 +76,11 @@ fn check_double_signing(run: &MergedRun, tally: &mut Tally) {
     let Summary { signatures, guarantees, .. } = &run.records;
     let packages_by_report: BTreeMap<_, _> = (signatures.iter())
         .filter_map(|signature| Some((signature.report_hash, signature.package_hash?)))
-        .chain(guarantees.iter().map(|sighting| (sighting.report_hash, sighting.package_hash)))
+        .chain(
+            guarantees
+                .iter()
+                .map(|observation| (observation.report_hash, observation.package_hash)),
+        )
         .collect();
     // Each validator's signatures are in the order in which they left it.
     let mut first_signatures = BTreeMap::new();

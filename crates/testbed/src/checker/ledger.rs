@@ -35,7 +35,7 @@ pub fn get_package_prefix(package_hash: &Hash) -> PackagePrefix {
 #[serde_as]
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[allow(missing_docs)]
-pub struct BlockSighting {
+pub struct BlockObservation {
     pub height: u64,
     #[serde_as(as = "Hex")]
     pub hash: Hash,
@@ -49,21 +49,21 @@ pub struct BlockSighting {
 
 /// The distinct blocks of some validators, by height and hash.
 #[derive(Default)]
-pub struct BlockSightings(BTreeMap<(u64, Hash), BlockSighting>);
+pub struct BlockObservations(BTreeMap<(u64, Hash), BlockObservation>);
 
-impl Extend<BlockSighting> for BlockSightings {
-    fn extend<I: IntoIterator<Item = BlockSighting>>(&mut self, sightings: I) {
-        for sighting in sightings {
-            let run_slot = sighting.run_slot;
-            let first = self.0.entry((sighting.height, sighting.hash)).or_insert(sighting);
+impl Extend<BlockObservation> for BlockObservations {
+    fn extend<I: IntoIterator<Item = BlockObservation>>(&mut self, observations: I) {
+        for observation in observations {
+            let run_slot = observation.run_slot;
+            let first = self.0.entry((observation.height, observation.hash)).or_insert(observation);
             first.run_slot = first.run_slot.min(run_slot);
         }
     }
 }
 
-impl BlockSightings {
+impl BlockObservations {
     /// Returns the blocks by height.
-    pub fn into_blocks(self) -> Vec<BlockSighting> {
+    pub fn into_blocks(self) -> Vec<BlockObservation> {
         self.0.into_values().collect()
     }
 
@@ -107,7 +107,7 @@ pub async fn wait_for_certifications<'a>(
 
 pub(super) fn check_ledger(run: &MergedRun) -> Tally {
     let (mut tally, mut hashes) = (Tally::default(), BTreeMap::new());
-    for BlockSighting { height, hash, run_slot, .. } in &run.records.blocks {
+    for BlockObservation { height, hash, run_slot, .. } in &run.records.blocks {
         let is_first = *hashes.entry(height).or_insert(hash) == hash;
         tally.record(
             *run_slot,

@@ -15,7 +15,7 @@ use super::{Tally, disks::DiskChecker, packages::check_package};
 use crate::{
     cluster::Layout,
     faults::FaultPlan,
-    summary::{GuaranteeSighting, LocalTallies},
+    summary::{GuaranteeObservation, LocalTallies},
     timebase::Timestamp,
     workload::ClientHistory,
 };
@@ -28,7 +28,7 @@ pub fn check_host(
     clients: &ClientHistory,
     sent_guarantees: Vec<ReportGuarantee>,
     end_time: Timestamp,
-) -> anyhow::Result<(LocalTallies, Vec<GuaranteeSighting>)> {
+) -> anyhow::Result<(LocalTallies, Vec<GuaranteeObservation>)> {
     let mut tallies = LocalTallies::default();
     let reported = clients.packages.iter().flat_map(|record| &record.guarantees);
     let seen = reported.map(|guarantee| guarantee.guarantee().clone()).chain(sent_guarantees);
@@ -75,11 +75,11 @@ pub fn check_host(
     tallies = tallies + package_tallies.reduce(LocalTallies::default, |total, other| total + other);
 
     // Guarantees of one report differ in their signers, but a signer need be checked only once.
-    let mut sightings = BTreeMap::new();
+    let mut observations = BTreeMap::new();
     for guarantee in &verifier.guarantees {
         for signer in guarantee.signers() {
-            sightings.entry((guarantee.report_hash(), signer)).or_insert_with(|| {
-                GuaranteeSighting {
+            observations.entry((guarantee.report_hash(), signer)).or_insert_with(|| {
+                GuaranteeObservation {
                     report_hash: guarantee.report_hash(),
                     package_hash: guarantee.package_hash(),
                     run_slot: layout.timebase.to_run_slot(guarantee.slot()),
@@ -89,7 +89,7 @@ pub fn check_host(
             });
         }
     }
-    Ok((tallies, sightings.into_values().collect()))
+    Ok((tallies, observations.into_values().collect()))
 }
 
 /// Verifies each distinct guarantee once.

@@ -20,7 +20,7 @@ mod validators;
 pub use expectations::check_expectations;
 pub use invariants::check_invariants;
 pub use ledger::{
-    BlockSighting, MAX_WAIT_BLOCKS, PackagePrefix, get_package_prefix, wait_for_certifications,
+    BlockObservation, MAX_WAIT_BLOCKS, PackagePrefix, get_package_prefix, wait_for_certifications,
 };
 pub use local::check_host;
 pub use merged::MergedRun;

@@ -1,13 +1,13 @@
 //! The merged checks, on summaries made by hand.
 
-use super::{BlockSighting, MergedRun, packages::check_rejection};
+use super::{BlockObservation, MergedRun, packages::check_rejection};
 use crate::{
     faults::Injection,
     report::{LatencyPlot, PhaseTables, Report},
     scenario::{FaultKind, Overrides, SlotRange, tests::HEADER},
     summary::{
-        Computation, Custody, GuaranteeSighting, PackageOutcome, RunIdentity, SignatureDeparture,
-        Summary, Timeline,
+        Computation, Custody, GuaranteeObservation, PackageOutcome, RunIdentity,
+        SignatureDeparture, Summary, Timeline,
     },
     timebase::Timebase,
     usage::Usage,
@@ -151,9 +151,14 @@ fn signatures_are_checked_across_hosts() {
     let mut summaries = create_summaries("slots = [0, 10]");
     let (package_hash, report_hash) = ([1; 32].into(), [2; 32].into());
     let signing_ranges = std::iter::once(0.0..5.0).collect();
-    let sighting =
-        GuaranteeSighting { report_hash, package_hash, run_slot: 1.0, signer: 1, signing_ranges };
-    summaries[0].guarantees.push(sighting);
+    let observation = GuaranteeObservation {
+        report_hash,
+        package_hash,
+        run_slot: 1.0,
+        signer: 1,
+        signing_ranges,
+    };
+    summaries[0].guarantees.push(observation);
     let signature =
         SignatureDeparture { validator: 1, run_slot: 4.9, package_hash: None, report_hash };
     let conflicting = SignatureDeparture {
@@ -292,7 +297,7 @@ fn header_lists_the_mtu_first_and_equal_hardware_once() {
 #[test]
 fn ledger_must_have_one_block_per_height_and_certify_each_receipt() {
     let mut summaries = create_summaries("slots = [0, 10]\nin_slot_min = 1");
-    let create_block = |hash| BlockSighting {
+    let create_block = |hash| BlockObservation {
         height: 1,
         hash,
         round: 0,

@@ -6,7 +6,7 @@ use anyhow::Context;
 use coreguard_protocol::ReportGuarantee;
 use rayon::prelude::*;
 
-use super::ledger::{BlockSighting, BlockSightings};
+use super::ledger::{BlockObservation, BlockObservations};
 use crate::{
     cluster::Layout,
     faults::NodeId,
@@ -25,7 +25,7 @@ pub struct ValidatorHistory {
     pub counters: BTreeMap<String, u64>,
     pub slot_usage: SlotUsage,
     pub settings: BTreeSet<String>,
-    pub blocks: BlockSightings,
+    pub blocks: BlockObservations,
 }
 
 impl ValidatorHistory {
@@ -64,7 +64,7 @@ impl ValidatorHistory {
                 }
                 ValidatorEvent::BlockFinal { height, hash, round, shape, certified } => history
                     .blocks
-                    .extend([BlockSighting { height, hash, round, shape, run_slot, certified }]),
+                    .extend([BlockObservation { height, hash, round, shape, run_slot, certified }]),
                 ValidatorEvent::Guaranteed(guarantee) => history.guarantees.push(*guarantee),
                 ValidatorEvent::Configured { changed_settings } => {
                     history.settings.extend(changed_settings)

@@ -17,7 +17,7 @@ use coreguard_protocol::{
 use polkavm::BackendKind;
 
 use super::{
-    Greeting, PROCESS_NAME, REQUEST_VARIABLE, Reply, Request,
+    PROCESS_NAME, REQUEST_VARIABLE, Reply, Request, WorkerHandshake,
     confinement::{filter_system_calls, limit_process},
     memory::map_bundle,
     signals::{reset_signals, start_recompiler},
@@ -70,7 +70,7 @@ fn serve_request(request: &[u8]) -> Result<(), Box<dyn std::error::Error>> {
     let recompiler = request.prefers_recompiler.then(start_recompiler);
     let confinement = filter_system_calls().map_err(|error| format!("seccomp failed: {error}"));
     let recompiler = recompiler.map(|result| confinement.and(result)).transpose();
-    send_message::<Greeting>(recompiler.as_ref().err().cloned())?;
+    send_message::<WorkerHandshake>(recompiler.as_ref().err().cloned())?;
     let backend = match recompiler {
         Ok(Some(recompiler)) => recompiler,
         _ => Backend::new(BackendKind::Interpreter)?,

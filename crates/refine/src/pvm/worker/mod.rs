@@ -2,7 +2,7 @@
 //!
 //! The worker is this executable again, or the command of [`super::set_worker_command`], which
 //! [`child`] takes over when it is loaded. Its standard input is a memory file, in which it maps the
-//! bundle and writes the exports. On its standard output it sends a [`Greeting`] and a [`Reply`], each
+//! bundle and writes the exports. On its standard output it sends a [`WorkerHandshake`] and a [`Reply`], each
 //! after its length. See `journal/pvm-workers.md`.
 
 #![allow(unsafe_code, reason = "system calls that `rustix` does not wrap, and a constructor")]
@@ -49,7 +49,7 @@ struct Request {
 }
 
 /// Why the worker interprets although the request prefers the recompiler.
-type Greeting = Option<String>;
+type WorkerHandshake = Option<String>;
 /// The run without its exports, or a local failure.
 type Reply = Result<PvmRun, String>;
 
@@ -111,12 +111,13 @@ impl Workers {
             // A pause must not block this thread before it can stop the worker too.
             let unpaused = RefineControl::default();
             let startup = Deadline::start(&unpaused, config.timeout);
-            let Some(greeting): Option<Greeting> = read_message(&mut child, &startup)? else {
+            let Some(handshake): Option<WorkerHandshake> = read_message(&mut child, &startup)?
+            else {
                 return Ok(None);
             };
             has_greeted = true;
-            greeting.as_deref().map(warn_interpreting);
-            // Not earlier: until the greeting, a stopped worker would outlive this process.
+            handshake.as_deref().map(warn_interpreting);
+            // Not earlier: until the handshake, a stopped worker would outlive this process.
             deadline.control.attach_worker(Pid::from_child(&child));
             read_message::<Reply>(&mut child, deadline)
         })();

@@ -8,7 +8,7 @@ mod memory;
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use coreguard_network::{Endpoint, OutsiderLimits, Stream, TrafficClass, simulation::Link};
+use coreguard_network::{Endpoint, NonValidatorLimits, Stream, TrafficClass, simulation::Link};
 use coreguard_protocol::{
     codec,
     messages::{SegmentShardsRequest, ShardRequest, kind},
@@ -165,7 +165,7 @@ fn incomplete_requests_count_against_the_buffer_limit() {
     run_with(ClusterConfig::new(1, 6), async |cluster| {
         let (endpoint, mut streams) = (create_endpoint(cluster), Vec::new());
         let request = frame_message(&vec![0; 8 << 20]).slice(..8 << 20);
-        for _ in 0..=OutsiderLimits::default().max_buffered_bytes / request.len() {
+        for _ in 0..=NonValidatorLimits::default().max_buffered_bytes / request.len() {
             streams.extend(open_stream(&endpoint, 0, kind::OFFER_SCHEDULE, request.clone()).await);
         }
         let error = timeout(SECOND, streams[0].receive(100)).await.unwrap().unwrap_err();
@@ -184,7 +184,7 @@ fn stalled_and_cancelled_streams_of_every_kind_leave_no_handler_and_stop_nobody(
         tokio::spawn(async move { while receiver.accept().await.is_some() {} });
         let endpoints = [(); KEY_COUNT].map(|()| create_endpoint(cluster));
         let reader = create_endpoint(cluster);
-        let (max_streams, mut kind_count) = (OutsiderLimits::default().max_streams as usize, 0);
+        let (max_streams, mut kind_count) = (NonValidatorLimits::default().max_streams as usize, 0);
         for kind in 128..=u8::MAX {
             use coreguard_protocol::Reason::{Forbidden, Unsupported};
             let result = exchange(&reader, 0, kind, &[]).await;

@@ -58,12 +58,12 @@ async fn proxy_refuses_submissions_with_a_reason() {
     let cluster = Cluster::start().await;
     let message = prove_ticket(&cluster.lottery, 0, 0);
     let proxies = cluster.lottery.get_proxies(message.ticket.id());
-    let (sender, outsider) = (Peer::new(&cluster, 0), Peer::new(&cluster, 50));
+    let (sender, non_validator) = (Peer::new(&cluster, 0), Peer::new(&cluster, 50));
     let submit = async |proxy, message: &TicketMessage| {
         sender.send(proxy, kind::SUBMIT_TICKET, message).await
     };
 
-    let result = outsider.send(proxies[0], kind::SUBMIT_TICKET, &message).await;
+    let result = non_validator.send(proxies[0], kind::SUBMIT_TICKET, &message).await;
     assert_eq!(result, Err(Reason::Forbidden));
     let result = sender.send(proxies[0], kind::SUBMIT_TICKET, &message.ticket).await;
     assert_eq!(result, Err(Reason::Malformed));

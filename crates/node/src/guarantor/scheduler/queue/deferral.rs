@@ -53,7 +53,7 @@ impl Queue {
 
     /// Raises the forecast if `id` ends unfinished because the co-guarantors were faster. A starved
     /// member would otherwise keep announcing the time of its last complete job.
-    pub(super) fn record_outrun_job(&mut self, id: EntryId) {
+    pub(super) fn record_superseded_job(&mut self, id: EntryId) {
         let entry = &self.entries[&id];
         let job_time = self.accounts[&entry.claim.account].forecast.job_time;
         if entry.is_started() && entry.group.is_guaranteed && entry.run_time > job_time {

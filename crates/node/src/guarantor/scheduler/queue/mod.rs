@@ -267,7 +267,7 @@ impl Queue {
     }
 
     pub fn remove(&mut self, id: EntryId) {
-        self.record_outrun_job(id);
+        self.record_superseded_job(id);
         self.entries.remove(&id);
     }
 
@@ -387,7 +387,7 @@ impl Queue {
         let running_ids = self.entries.iter().filter(|(_, entry)| entry.phase == Phase::Running);
         for id in Vec::from_iter(running_ids.map(|(&id, _)| id)) {
             let Entry { claim, run_time, protection_end, .. } = self.entries[&id];
-            let may_commit = self.is_fresh(&claim) && self.has_room_to_commit(&claim);
+            let may_commit = self.is_fresh(&claim) && self.has_capacity_to_commit(&claim);
             let preempted = self.entries.values_mut().find(|entry| {
                 entry.phase == Phase::Paused && entry.is_committed() && entry.is_older_than(&claim)
             });
@@ -403,7 +403,7 @@ impl Queue {
 
     /// Returns whether committed jobs would leave a thread and half of the memory, if `claim` became one.
     /// They are never cancelled, so a builder that has used no CPU time could otherwise not start.
-    fn has_room_to_commit(&self, claim: &Claim) -> bool {
+    fn has_capacity_to_commit(&self, claim: &Claim) -> bool {
         // A deferred job counts, because it is committed again when its deferral ends.
         let committed = self.entries.values().filter(|entry| {
             entry.is_started()

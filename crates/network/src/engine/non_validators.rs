@@ -10,21 +10,23 @@ impl Engine {
     pub fn reserve_connection(&mut self, peer: PeerId) {
         self.reserved_peers.insert(peer.0, get_now());
         if self.reserved_peers.len()
-            > self.settings.get_config().outsider_limits.max_connections / 2
+            > self.settings.get_config().non_validator_limits.max_connections / 2
             && let Some((&oldest, _)) = self.reserved_peers.iter().min_by_key(|(_, time)| **time)
         {
             self.reserved_peers.remove(&oldest);
         }
     }
 
-    /// Counts the connection as an outsider's, and closes the least useful one if there are too many.
-    pub(super) fn admit_outsider(&mut self, key: ConnectionKey, now: Instant) {
-        self.outsiders.insert(key);
+    /// Counts the connection as a non-validator's, and closes the least useful one if there are too many.
+    pub(super) fn admit_non_validator(&mut self, key: ConnectionKey, now: Instant) {
+        self.non_validators.insert(key);
         self.set_account_kind(key, true);
-        if self.outsiders.len() <= self.settings.get_config().outsider_limits.max_connections {
+        if self.non_validators.len()
+            <= self.settings.get_config().non_validator_limits.max_connections
+        {
             return;
         }
-        let evicted_key = self.outsiders.iter().copied().min_by_key(|&candidate| {
+        let evicted_key = self.non_validators.iter().copied().min_by_key(|&candidate| {
             let connection = &self.connections[candidate];
             let is_reserved =
                 connection.peer.is_some_and(|id| self.reserved_peers.contains_key(&id.0));

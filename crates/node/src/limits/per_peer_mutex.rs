@@ -9,13 +9,13 @@ use super::per_peer::PerPeer;
 
 /// In front of a shared queue, this lets a peer delay another by one item at most.
 #[derive(Default)]
-pub struct PeerTurns(PerPeer<Mutex<()>>);
+pub struct PerPeerMutex(PerPeer<Mutex<()>>);
 
-impl PeerTurns {
+impl PerPeerMutex {
     /// Runs `work` after the earlier work of `peer`.
     pub async fn run<T>(&self, peer: PeerId, work: impl AsyncFnOnce() -> T) -> T {
         let entry = self.0.get_or_insert_with(peer, Mutex::default);
-        let _turn = entry.lock().await;
+        let _guard = entry.lock().await;
         work().await
     }
 
@@ -27,7 +27,7 @@ impl PeerTurns {
         work: impl AsyncFnOnce() -> T,
     ) -> Result<T, Reason> {
         let entry = self.0.get_or_insert_with(peer, Mutex::default);
-        let _turn = timeout(max_wait, entry.lock()).await.map_err(|_| Reason::Overloaded)?;
+        let _guard = timeout(max_wait, entry.lock()).await.map_err(|_| Reason::Overloaded)?;
         Ok(work().await)
     }
 }

@@ -1,6 +1,6 @@
 //! Limits on peers that are not validators.
 
-use coreguard_network::{Endpoint, EndpointConfig, Error, OutsiderLimits, Role, TrafficClass};
+use coreguard_network::{Endpoint, EndpointConfig, Error, NonValidatorLimits, Role, TrafficClass};
 use futures::future::try_join_all;
 use tokio::time::{sleep, timeout};
 
@@ -11,19 +11,19 @@ use crate::{
 };
 
 fn start_limited_host(network: &Network) -> Endpoint {
-    let outsider_limits =
-        OutsiderLimits { max_connections: 3, max_streams: 5, max_buffered_bytes: 1_000_000 };
-    let config = EndpointConfig { outsider_limits, ..create_config(0, Role::Validator) };
+    let non_validator_limits =
+        NonValidatorLimits { max_connections: 3, max_streams: 5, max_buffered_bytes: 1_000_000 };
+    let config = EndpointConfig { non_validator_limits, ..create_config(0, Role::Validator) };
     network.start_endpoint(0, config, create_link())
 }
 
 #[tokio::test(start_paused = true)]
-async fn least_recently_used_outsider_is_evicted_and_validators_are_not() {
+async fn least_recently_used_non_validator_is_evicted_and_validators_are_not() {
     let network = Network::new(1);
     let server = start_limited_host(&network);
     spawn_server(&server);
     let peers: Vec<_> = (1..=6).map(|index| start_host(&network, index, Role::Validator)).collect();
-    // The first peer connects as an outsider and becomes a validator afterwards.
+    // The first peer connects as a non-validator and becomes a validator afterwards.
     send_small_request(&peers[0], &server).await.unwrap();
     server.set_validators(vec![get_details(&peers[0])]);
     for peer in &peers[1..] {
@@ -33,10 +33,10 @@ async fn least_recently_used_outsider_is_evicted_and_validators_are_not() {
     let is_connected = |peer: &Endpoint| peer.get_peer_state(&server.local_id()).is_connected;
     assert!(peers.iter().map(is_connected).eq([true, false, false, true, true, true]));
     send_small_request(&peers[1], &server).await.unwrap();
-    assert_eq!(server.get_stats().outsider_connections, 3);
+    assert_eq!(server.get_stats().non_validator_connections, 3);
 
     sleep(millis(400_000)).await;
-    assert_eq!(server.get_stats().outsider_connections, 0);
+    assert_eq!(server.get_stats().non_validator_connections, 0);
 }
 
 #[tokio::test(start_paused = true)]
@@ -70,7 +70,7 @@ async fn builders_may_share_a_key() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn outsider_streams_are_limited() {
+async fn non_validator_streams_are_limited() {
     let network = Network::new(1);
     let (server, client) = (start_limited_host(&network), start_host(&network, 1, Role::Builder));
     let (details, mut streams) = (get_details(&server), Vec::new());

@@ -13,7 +13,7 @@ use super::{AttemptError, guarantors::SIGNER_COUNT};
 
 /// Which guarantors may have admitted one package, and since when.
 #[derive(Debug, Default)]
-pub(super) struct Exposure {
+pub(super) struct AdmissionTracker {
     /// When each running attempt without a status opened its stream.
     open_times: BTreeMap<Public, Instant>,
     /// The same for each guarantor's first attempt that admission did not refuse.
@@ -22,7 +22,7 @@ pub(super) struct Exposure {
     restart_times: BTreeMap<Public, Instant>,
 }
 
-impl Exposure {
+impl AdmissionTracker {
     pub fn handle_connected(&mut self, key: Public, open_time: Instant) {
         self.open_times.insert(key, open_time);
     }
@@ -49,13 +49,13 @@ impl Exposure {
     /// Returns whether no pair of `group` has signed or will sign, and no other group was sent the
     /// package.
     pub fn is_safe_to_reanchor(&self, group: &[Public]) -> bool {
-        let exposures = self.open_times.iter().chain(&self.admission_times);
+        let contacts = self.open_times.iter().chain(&self.admission_times);
         let has_not_signed = |key: &&Public| {
             (self.restart_times.get(key))
-                .is_some_and(|restart_time| exposures.clone().all(|(_, time)| restart_time < time))
+                .is_some_and(|restart_time| contacts.clone().all(|(_, time)| restart_time < time))
         };
         group.iter().filter(has_not_signed).count() >= SIGNER_COUNT
-            && exposures.clone().all(|(key, _)| group.contains(key))
+            && contacts.clone().all(|(key, _)| group.contains(key))
     }
 }
 
@@ -74,17 +74,17 @@ mod tests {
     /// An attempt at `lead` starts at second 10 and ends with `reason`. Guarantors 0 and up then
     /// refuse as `AnchoredBeforeStart`, with processes that started at `restart_secs`.
     fn is_safe_after(lead: u8, reason: Reason, restart_secs: &[u64]) -> bool {
-        let (mut exposure, start) = (Exposure::default(), Instant::now());
+        let (mut admission_tracker, start) = (AdmissionTracker::default(), Instant::now());
         let get_time = |secs| start + Duration::from_secs(secs);
-        exposure.handle_connected(get_key(lead), get_time(10));
-        exposure.handle_failure(get_key(lead), &AttemptError::Refused(reason.into()));
+        admission_tracker.handle_connected(get_key(lead), get_time(10));
+        admission_tracker.handle_failure(get_key(lead), &AttemptError::Refused(reason.into()));
         for (key, &secs) in GROUP.map(get_key).into_iter().zip(restart_secs) {
-            exposure.handle_connected(key, get_time(20));
-            exposure.handle_restart(key, get_time(secs));
-            exposure
+            admission_tracker.handle_connected(key, get_time(20));
+            admission_tracker.handle_restart(key, get_time(secs));
+            admission_tracker
                 .handle_failure(key, &AttemptError::Refused(Reason::AnchoredBeforeStart.into()));
         }
-        exposure.is_safe_to_reanchor(&GROUP.map(get_key))
+        admission_tracker.is_safe_to_reanchor(&GROUP.map(get_key))
     }
 
     #[test]

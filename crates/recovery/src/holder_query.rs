@@ -37,7 +37,7 @@ pub(crate) struct Tally {
     pub unknown_count: usize,
 }
 
-pub(crate) struct Survey<'a> {
+pub(crate) struct HolderQuery<'a> {
     recovery: &'a Recovery,
     fetch: Fetch,
     next_request: Option<SurveyRequest>,
@@ -48,7 +48,7 @@ pub(crate) struct Survey<'a> {
     pub is_incomplete: bool,
 }
 
-impl<'a> Survey<'a> {
+impl<'a> HolderQuery<'a> {
     /// Starts a survey of the reports from `anchor_slot` on.
     pub fn new(
         recovery: &'a Recovery,
@@ -136,7 +136,7 @@ impl<'a> Survey<'a> {
                 .map_err(|failure| if is_down && !is_needed { Failure::Skipped } else { failure })
         };
         let pages = recovery
-            .take_census(holders, true, self.fetch.deadline.get(), get_wait, request_page)
+            .collect_responses(holders, true, self.fetch.deadline.get(), get_wait, request_page)
             .await;
         if pages.len() < parameters.recovery_threshold() {
             Err(Error::Unreachable)

@@ -47,7 +47,7 @@ pub enum Condition {
 
 /// What the peers last said about themselves, unverified.
 #[derive(Clone, Default)]
-pub struct Survey {
+pub struct StatusPoll {
     pub slot: Option<Slot>,
     pub start_instant: Option<Instant>,
     pub end_instant: Option<Instant>,
@@ -89,7 +89,7 @@ pub async fn query_peers<P, T, F: Future<Output = Option<T>>>(
     answers.filter_map(|answer| ready(answer.ok().flatten())).collect().await
 }
 
-impl Survey {
+impl StatusPoll {
     /// Returns `None` if validator `index` did not answer, or if its answer is outdated.
     pub fn get_condition(&self, index: ValIndex) -> Option<Condition> {
         let is_recent = self.end_instant?.elapsed() < MAX_SYNCING_AGE;
@@ -120,8 +120,11 @@ impl Monitor {
     async fn survey_peers(&self, node: &Node) {
         let (status, parameters) = (&node.get_status(), self.schedule.parameters());
         let (slot, is_assurer) = (status.slot, status.validator_index.is_some());
-        let mut survey =
-            Survey { slot: Some(slot), start_instant: Some(Instant::now()), ..Default::default() };
+        let mut survey = StatusPoll {
+            slot: Some(slot),
+            start_instant: Some(Instant::now()),
+            ..Default::default()
+        };
         // If no record covers `slot`, the last validators tell whether the schedule or the clock is wrong.
         let epoch = self.schedule.get_latest_epoch(parameters.get_epoch_index(slot));
         let max_count = parameters.get_max_checked_positions();
@@ -166,7 +169,7 @@ impl Monitor {
             NetworkRepair::measure(node, status, repair_statuses, has_unrecoverable_shards).await;
         self.access_history(move |history| {
             let overloads = history.overload_tracker.record_queues(slot, queues);
-            history.survey = Survey { overloads, repair: Some(repair), ..survey };
+            history.survey = StatusPoll { overloads, repair: Some(repair), ..survey };
             for ((key, _), count) in packages.into_iter().zip(counts) {
                 history.record_holders(key, count, is_assurer);
             }

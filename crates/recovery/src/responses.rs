@@ -36,7 +36,7 @@ impl Recovery {
 
     /// Runs `request` for every validator of `epoch`, and returns the results that have arrived, by
     /// index. Once two thirds have succeeded, the rest get twice as long again plus `min_wait`.
-    pub async fn ask_all<T, E, F: Future<Output = Result<T, E>>>(
+    pub async fn query_all_validators<T, E, F: Future<Output = Result<T, E>>>(
         &self,
         epoch: &Epoch,
         min_wait: Duration,
@@ -57,7 +57,7 @@ impl Recovery {
             (3 * answer_count >= 2 * usize::from(validator_count)).then(|| 2 * elapsed + min_wait)
         };
         let holders = self.rank_validators(epoch, 0..validator_count);
-        self.take_census(holders, false, deadline, get_wait, ask).await;
+        self.collect_responses(holders, false, deadline, get_wait, ask).await;
         results.into_inner()
     }
 
@@ -76,12 +76,13 @@ impl Recovery {
         let connect = |holder: Holder| async move {
             Ok(self.inner.endpoint.connect(&holder.to_peer()).await?)
         };
-        self.take_census(holders, false, Instant::now() + DIAL_TIMEOUT, get_wait, connect).await;
+        self.collect_responses(holders, false, Instant::now() + DIAL_TIMEOUT, get_wait, connect)
+            .await;
     }
 
     /// Returns the replies of all `holders` to `request`. `get_wait` says how much longer to wait,
     /// given the number of indices that have answered and the time so far.
-    pub(crate) async fn take_census<T, F: Future<Output = Result<T, Failure>>>(
+    pub(crate) async fn collect_responses<T, F: Future<Output = Result<T, Failure>>>(
         &self,
         holders: Vec<Holder>,
         is_retried: bool,
@@ -89,7 +90,7 @@ impl Recovery {
         get_wait: impl Fn(usize, Duration) -> Option<Duration>,
         request: impl Fn(Holder) -> F,
     ) -> Vec<(ValIndex, T)> {
-        let mut census = Census {
+        let mut collector = ResponseCollector {
             holder_count: holders.len(),
             started_at: Instant::now(),
             settle_time: None,
@@ -98,14 +99,14 @@ impl Recovery {
             get_wait,
             request,
         };
-        let mut candidates = self.plan(holders, Policy::Staggered, census.holder_count, 0);
+        let mut candidates = self.plan(holders, Policy::Staggered, collector.holder_count, 0);
         candidates.plan.is_retried = is_retried;
-        self.gather(candidates, &mut census, deadline).await;
-        census.replies
+        self.gather(candidates, &mut collector, deadline).await;
+        collector.replies
     }
 }
 
-struct Census<T, W, R> {
+struct ResponseCollector<T, W, R> {
     holder_count: usize,
     started_at: Instant,
     settle_time: Option<Instant>,
@@ -115,7 +116,7 @@ struct Census<T, W, R> {
     request: R,
 }
 
-impl<T, W, R, F> Collector<Holder> for Census<T, W, R>
+impl<T, W, R, F> Collector<Holder> for ResponseCollector<T, W, R>
 where
     W: Fn(usize, Duration) -> Option<Duration>,
     R: Fn(Holder) -> F,
