@@ -1,4 +1,4 @@
-"""The datagrams of batch streams, as docs/protocol.md specifies them."""
+"""The datagrams of batch streams, as crates/network/src/batch/wire.rs specifies them."""
 
 import struct
 from collections.abc import Sequence

@@ -1,6 +1,12 @@
 //! Saves the cursor of `follow` only behind the lines that have left the pipe or Unix socket of
 //! standard output. The kernel discards the others when the reader exits. A regular file must be
 //! synced, or a power loss could keep the cursor and lose its lines.
+//!
+//! After SIGINT or SIGTERM, `follow` waits until the pipe is read or closed. If the reader pauses
+//! for 5 s, it exits with 1, and the next run repeats the unread lines. In a pipe, only a line that
+//! exceeds its capacity can be left incomplete. In a file, a full disk or a power loss can cut the
+//! last line. If the next run can read that file through `/proc`, it ends that line and prints it
+//! again in full.
 
 use std::{
     collections::VecDeque,

@@ -1,4 +1,14 @@
 //! Decides whether a package is certified. A guarantee alone does not prove that others can read its data.
+//!
+//! A report is *certified* if an event says so, or if a quorum of the current validators says over
+//! CE 232 that it holds the shard. A replaced key answers for its index while its successor lists
+//! the report. CE 251 is an optional shortcut for many packages: after a reply of 0, ask that
+//! validator over CE 232.
+//!
+//! A report is only *guaranteed* if its slot is closed and it is neither certified nor pending, or
+//! if two thirds deny its shard before its slot is *settled*. That is from slot `anchor + signing
+//! window + 7 + floor(1000 / slot_ms) + 1` on, when no validator accepts a push for it or confirms
+//! a pending entry.
 
 use std::{collections::BTreeSet, ops::ControlFlow, time::Duration};
 

@@ -1,4 +1,10 @@
 //! Lists guarantees: those of closed slots by the ledger's events, and the others by CE 208.
+//!
+//! For the open slots, merge the CE 208 pages of 2V/3 validators that say they are synced. If any
+//! page is full, use the entries up to the lowest last entry of a full page, and continue after
+//! that. Fetch each report's guarantee over CE 205. Stop asking a validator that lists a position
+//! without a valid guarantee. While no validator has a head or the events, treat every slot as
+//! open.
 
 use std::{cmp::Reverse, collections::BTreeSet, ops::Range};
 

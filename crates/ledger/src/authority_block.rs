@@ -3,6 +3,10 @@
 //!
 //! Such a block never proves a state. It is applied to a state that a quorum has signed, so it can
 //! certify, drop and close only what the voters' statements do.
+//!
+//! A validator accepts these blocks only on a head that voters have signed and that is old enough
+//! to show a halt, and only if a third of that head's voters have no later head, apart from those
+//! blocks. It passes them on with that head's snapshot until the new voters sign a block.
 
 use std::{sync::Arc, time::Duration};
 

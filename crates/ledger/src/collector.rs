@@ -1,4 +1,8 @@
 //! Combines the signatures that a leader receives for one message.
+//!
+//! A leader that finds an invalid BLS signature names its sender to all voters. Later leaders check
+//! that voter's votes only if they lack a quorum without them for 1 s. They treat Ed25519
+//! precommits alike while a quorum has listed keys, because a contract counts only BLS signatures.
 
 use std::{
     collections::{BTreeMap, BTreeSet},

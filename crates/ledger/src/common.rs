@@ -2,6 +2,12 @@
 //!
 //! Shards that arrive late cause that, and so do guarantors that send each report to other voters. A quorum's own statements then need
 //! single signatures, which delay the block or exceed it. A weaker statement is always safe to sign.
+//!
+//! The leader asks the voters to sign one weaker statement, which leaves out the entries on which
+//! they agree least, so other cores are certified in the same block as usual. If that would leave
+//! out new entries of more than half of the cores, or for a second time those of more than eight,
+//! it uses the single statements. If those exceed a block, every second block lists only the
+//! entries on which voters agree most.
 
 use std::collections::BTreeSet;
 

@@ -1,4 +1,9 @@
 //! Which entries a correct leader lists.
+//!
+//! A leader lists the reports that it has held for a quarter of the interval, or for 1 s if that is
+//! less, in turn from each core. It then lists up to 128 entries that other voters have sent, the
+//! pending entries that are due again, and any backlog, oldest first. A pending entry is due after
+//! 1, 2, 4, 8 and then every 16 blocks.
 
 use std::{collections::BTreeSet, time::Duration};
 

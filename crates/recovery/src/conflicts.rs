@@ -1,4 +1,41 @@
 //! Decides between reports that claim the same package hash or segments root.
+//!
+//! A report hash names one report, but a package hash or a segments root may name several. Honest
+//! packages often have equal exports, and any two guarantors can sign a report that repeats a
+//! package's hash.
+//!
+//! A reader first looks the key up over CE 205, which returns its newest four reports. The key is
+//! unknown if two thirds of the current validators are synced and deny it. For an import, the last
+//! poll waits up to 900 ms for all peers, or for 64, because at first only the guarantors hold a
+//! parent. The lookup is complete when enough answers name one report and no other:
+//!
+//! | Key | Enough answers |
+//! |---|---|
+//! | Package hash | Two thirds of the validators, which include an honest holder of every certified report. A validator may instead ask a random sample that misses every honest holder with a probability below 2^-40. |
+//! | Segments root | More than a third returned the report, or at least 16 and twice as many as have yet to answer |
+//!
+//! So that reads continue when fewer than two thirds answer, a reader then accepts a sole report
+//! that R validators return.
+//!
+//! A report for a package hash counts only if its core, authorizer, context and export count are
+//! those of the package itself. The package comes from a guarantor's cache or the bundle's first
+//! shard (CE 247), or else from the decoded bundle.
+//!
+//! If the lookup does not settle the key, the reader runs a *survey* over CE 225. It asks every
+//! validator, including replaced ones, for the reports of that key whose shard it holds. It reads
+//! all pages, and keeps the reports that may have R holders. A validator whose full page proves to
+//! have a position without a guarantee counts as silent.
+//!
+//! | Key | When the reader surveys | What it then does |
+//! |---|---|---|
+//! | Segments root | The newest report has not supplied the segments within 500 ms plus three transfer times | It tries each report until segments verify against the root. |
+//! | Package hash | The lookup found several reports, or too few answered | It drops the reports that differ from the package, and then those that at most a third of the validators can hold. |
+//!
+//! If several reports of a package hash remain, the reader or importing guarantor refines their
+//! bundles. It uses a report that refine reproduces, if all others are refuted or its mappings are
+//! proven, within 240 s. Otherwise the hash is `Disputed`. It proves a mapping by refining the
+//! parent in the same way. After the parents and eight earlier ancestors, it accepts an ancestor
+//! whose reports all have the mapped root. An expired ancestor needs a confirmed root.
 
 use std::{ops::Range, time::Duration};
 

@@ -2,6 +2,12 @@
 //!
 //! Validators answer from the ledger's events. No event proves the root of a package that expired before
 //! the first block or was only guaranteed, so their replies are counted.
+//!
+//! A reader fetches the package from one of its holders over CE 247, with a zero erasure root. It
+//! sends the package's core and anchor slot to all validators over CE 253. A root is confirmed if
+//! two thirds send only that root. An import by segments root needs only CE 253, and more than a
+//! third. A refilled or new validator answers from the ledger's events. It cannot name a parent
+//! that was never certified, or that expired before the ledger's first block.
 
 use std::{collections::BTreeMap, time::Duration};
 

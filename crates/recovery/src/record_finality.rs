@@ -4,6 +4,12 @@
 //! file, and a retired key can sign any. A header of the ledger that commits to the record does. So
 //! do more than a third of the validators that hold it, which is the only proof before the first block.
 //! A retired key can also appoint validators, so either proof is weak unless they were known before.
+//!
+//! A proof counts at once only if more than a third of the present roster, or of the last one that
+//! is known, have signed or sent it. Otherwise 24 validators of that roster get 3 s to send other
+//! records, and if any does, all are asked. Only if no record has such a proof do the unknown
+//! validators decide, for the record with the most senders. A validator that has a head takes that
+//! record only from a bootstrap peer.
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 

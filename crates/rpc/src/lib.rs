@@ -9,6 +9,11 @@
 //! | `monitor` | Turns the node's events and state into metrics and the dashboard's data |
 //!
 //! `docs/rpc.md` and `docs/monitoring.md` are the reference.
+//!
+//! A connection is closed after 30 s idle, or as a WebSocket after 180 s without a message or a
+//! pong. It is also closed if it does not take a response within 120 s, or takes less than 1 MiB of
+//! one in 15 s while other reads are refused for lack of memory. While other bodies are refused, a
+//! request's body must grow by a tenth, and by 64 KiB, every 15 s.
 
 mod backend;
 mod error;

@@ -4,6 +4,11 @@
 //! The next checkpoint goes to the other file, with the next generation. Each call writes one *batch*
 //! of whole blocks, so no write touches a block with acknowledged items. A batch is valid only after
 //! the batch whose random ID it names, so the earlier content of a file never continues the log.
+//!
+//! | Structure | Layout, with lengths in bytes |
+//! |---|---|
+//! | Checkpointed log | a checkpoint batch, appended batches, and zeros or earlier content |
+//! | Batch of that log | a frame (position: the previous batch's ID, or 0) of generation, random ID, payload length and payload checksum (seed: ID) 8 each; per item: length 4, content; zeros up to a multiple of 4,096 |
 
 use std::cmp::Reverse;
 

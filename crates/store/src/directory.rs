@@ -1,4 +1,20 @@
 //! The layout of a data directory, and file operations whose errors name the path.
+//!
+//! `docs/storage.md` lists the main files. These are the small ones:
+//!
+//! | Path | Content | If it is lost or damaged |
+//! |---|---|---|
+//! | `logs/~reserve` | The disk space of the next ticket pool: about 1 KiB per ticket | Its content is never read |
+//! | `state/tagged-connection-ids` | That a release after 0.3.0 has run here | Any unknown connection gets a stateless reset for 10 minutes |
+//! | `state/lost-end` | The slot before which the store has lost records | A damaged file counts as a new loss |
+//! | `state/ledger-inherited` | The undecided entries that the predecessor held | They are read again if the predecessor still answers |
+//! | `state/expired-roots-SLOT-NUMBER` | The hash and segments root of each deleted shard in 120 bytes, and the root of each expired event in 40, for another retention period | Audits of importers rely on the other validators |
+//! | `state/indexed-events` | The events whose roots are in those files | The roots of all expired events are added again |
+//! | `state/running-time` | The retention time that an earlier release reached. Only the ledger's first block uses it. | The oldest stored slot stands in, so deletion may be late |
+//! | `state/parent-packages-SLOT-ffffffff` | This validator's part of the packages that retained reports name, at 4/3 of their encoded size, for two retention periods | Copied from the other holders at the first start after a file is lost or a read has found damage |
+//! | `state/scrub`, `state/parent-search`, `state/revalidation` | The progress of the background scans, and the known damage | The scan starts again |
+//! | `state/custody-cursor` | Which of the ledger's events were compared with the store, and the entries that each section had then | All retained events are compared again |
+//! | `state/closed-slots`, `state/checkpoint`, `state/quarantined-reports`, `logs/unclaimed-reports` | The unclaimed reports. Only earlier releases write the first two. Before the ledger's first block, the third is kept current for a rollback. | The validator counts as a lost disk for an `Expired` of release 0.3.0 |
 
 use std::io::ErrorKind;
 use std::path::PathBuf;

@@ -2,6 +2,9 @@
 //!
 //! A frame is `salt (8) ++ body length (4) ++ checksum (8) ++ body`. The salt doubles as the marker
 //! that a reader searches for after damage. It is secret, so shard bytes cannot imitate a frame.
+//!
+//! The checksum covers the body. Its seed is the salt XOR the frame's *position*, which each kind
+//! of file defines.
 
 use bytes::{Buf, BufMut, Bytes};
 use memchr::memmem;

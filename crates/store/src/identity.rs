@@ -2,6 +2,10 @@
 //!
 //! It is the content of the `identity` file and the start of every section, so the loss of one
 //! copy loses nothing. Later format versions must keep this layout.
+//!
+//! | Structure | Layout, with lengths in bytes |
+//! |---|---|
+//! | Header | `coreguard-store\n` 16, version 4, network ID 32, validator key 32, salt 8, checksum 8 (seed 0). |
 
 use std::ops::RangeInclusive;
 

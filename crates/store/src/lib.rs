@@ -2,10 +2,15 @@
 //!
 //! Records are appended to checksummed *section* files, which are the source of truth. The index
 //! is derived from them: recent records are indexed in memory, older ones in immutable sorted
-//! *runs*. `docs/storage.md` specifies the format and the recovery procedure.
+//! *runs*. `docs/storage.md` describes recovery and the limits.
 //!
 //! Every method is synchronous and takes `&self`. The crate starts no threads, and all I/O goes
 //! through [`FileSystem`].
+//!
+//! Each module specifies the bytes of its files. Integers are big-endian, and checksums are seeded
+//! XXH3-64. A *location* is a section number (32 bits) followed by an offset (32 bits). The
+//! directory's *salt* is random and never leaves it, so a builder can neither imitate a frame
+//! inside a shard nor construct colliding keys.
 
 mod aligned;
 mod append_file;

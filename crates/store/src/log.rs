@@ -1,4 +1,8 @@
 //! Small durable append-only logs: files of frames that are read whole.
+//!
+//! | Structure | Layout, with lengths in bytes |
+//! |---|---|
+//! | Log | two tail copies 8,192 each, frames (position: file offset), zeros. A file that gets no appends, or is from release 0.2.0 or earlier, has no copies. |
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};

@@ -4,6 +4,15 @@
 //! 4-byte checksum: block 0 is the proof and the bundle shard, and the others are the segment
 //! shards in pieces of [`SEGMENT_BLOCK_LEN`] bytes. Block 0 omits the *overlap*: the end of the bundle
 //! shard with which the segment shards start.
+//!
+//! | Structure | Layout, with lengths in bytes |
+//! |---|---|
+//! | Entry | head frame (position: its location), blocks |
+//! | Head body | report hash, package hash, erasure root, segments root 32 each; anchor slot 4; core 2; shard index 2 (`0xffff`: none); flags 1 (1: first of its batch, 2: has an overlap); lengths of the proof, bundle shard, all segment shards, one segment shard and any overlap 4 each; guarantee |
+//! | Block | content, low half of its checksum 4. Block 0 is the proof and the bundle shard without its overlap; the others are 1,024 bytes of segment shards each, the last one possibly fewer. |
+//!
+//! The seed of block N is (checksum of the report hash with seed salt XOR location) XOR (shard
+//! index × 2³²), plus N.
 
 use std::ops::Range;
 

@@ -1,4 +1,17 @@
 //! The section files: which exist, what they hold, and how to scan them without an index.
+//!
+//! | Structure | Layout, with lengths in bytes |
+//! |---|---|
+//! | Section | header, zeros up to 4,096, two tail copies 4,096 each, and batches of entries, each of which may be followed by zeros up to a multiple of 4,096. Release 0.3.0 and earlier wrote their first entry right after the header. Readers skip whatever is not an entry. |
+//!
+//! An append is padded instead of written to a tail copy if that adds at most 1/32 of it, or if it
+//! has an entry of 32 KiB or more.
+//!
+//! Recovery truncates only zeros. A section that a scan could not read completely, or whose content
+//! has no entry, is scanned again at the next start, and is kept until a retention window has
+//! passed since the last start. A run is rebuilt if it names more bytes than its section has, or
+//! lacks the section's first entries or one after its last. Each start also compares the heads of
+//! the last section with the index, because a copy of a running validator can have a hole there.
 
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};

@@ -1,4 +1,10 @@
 //! Named values and logs, for state other than guarantees and shards.
+//!
+//! | Structure | Layout, with lengths in bytes |
+//! |---|---|
+//! | State file | a log whose last intact frame is the value |
+//! | `expired-end` value | the anchor slot before which sections last expired 4 |
+//! | `section-salts` item | number 4 and salt 8 of an indexed section whose salt is not the directory's |
 
 use std::collections::BTreeMap;
 

@@ -3,6 +3,10 @@
 //! A log starts with two *tail copies*, and a section has them after its header's block. Each append
 //! that ends inside a block writes that block to the older one, before the same sync. A power loss
 //! can destroy the blocks of that append, but not the other copy.
+//!
+//! | Structure | Layout, with lengths in bytes |
+//! |---|---|
+//! | Tail copy | a frame (position: 2⁶⁴ − 1) of the last block's offset 8 and its content. Appends write the two in turn. |
 
 use bytes::{Buf, BufMut, Bytes};
 

@@ -1,4 +1,11 @@
 //! Resumes a ledger whose voters have lost their quorum, by blocks that the authority signs.
+//!
+//! The authority reads the heads and locks of at least a third of the voters, who include a member
+//! of every quorum. A voter does not count if it has no head, or a later one that cannot be
+//! fetched. The authority's signature then makes the highest locked block final, and after it a
+//! block with the present time and the successors' records. If the locked block starts another
+//! roster, a third of that one must answer too. The blocks are saved before they are sent, so a
+//! repeated run signs no second block at a height.
 
 use std::{
     collections::BTreeMap,

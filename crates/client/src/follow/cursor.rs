@@ -1,4 +1,15 @@
 //! Which packages a follower selects, and which of them it has returned.
+//!
+//! ```text
+//! Cursor      = "0x" ++ hex of (version (u8, 1) ++ Cursor Body ++ H(Cursor Body))
+//! Cursor Body = Network ID ++ len++[Core Index] ++ Option<Builder Key> ++ Has Advanced (u8)
+//!               ++ Boundary (a Position) ++ len++[Position] (finished) ++ len++[Position] (undecided)
+//! ```
+//!
+//! A cursor records which positions are *done*: all those before its boundary, and the *finished*
+//! ones after it. The exceptions are the *undecided* ones, which may yet be certified. Each list is
+//! ascending. A new cursor's boundary is the first slot with a zero hash, and Has Advanced becomes
+//! 1 in the first pass, which raises the boundary to a retained slot.
 
 use std::{collections::BTreeSet, fmt, str::FromStr};
 

@@ -6,6 +6,33 @@
 //! | `polls` | Finds candidates in the ledger's events and in the validators' listings |
 //! | `disputes`, `repetitions` | Omit false reports of a package hash |
 //! | `order`, `ancestry`, `deferral` | Return exporters before their importers |
+//!
+//! A follower repeats these steps:
+//!
+//! 1. Fetch the ledger's head. Fail if the cursor has advanced and its boundary's slot is no longer
+//!    retained, unless this follower has listed that slot. One that has not advanced fails with its
+//!    first finished position.
+//! 2. Read the events from the boundary's slot on, and those of the undecided positions. Remove the
+//!    positions that the ledger has dropped, or has not registered before their slot closed. Fail
+//!    if another unfinished position is no longer retained.
+//! 3. The candidates are the undecided positions, and the reports that a listing has and that are
+//!    not done.
+//! 4. Return the certified candidates in ascending order, and mark each as finished and not
+//!    undecided. If the cursor has a builder key, mark the packages of other builders without
+//!    returning them. Unless two thirds deny on CE 219 that its hash repeats, compare a report with
+//!    its package, and omit it if they differ. Audit reports that share an anchor slot and a
+//!    package hash, and return no false one. Among one builder's packages with one anchor slot, on
+//!    any core, an exporter must precede its importers, whose packages CE 247 or their bundles
+//!    supply. Until that slot is settled, defer an importer whose exporter is uncertified, and the
+//!    builder's importers of a deferred package. To find such exporters, list two guarantors of
+//!    each group that can have signed one.
+//! 5. Add the other candidates of the closed slots to the undecided ones.
+//! 6. Advance the boundary to the first slot that is open on one of the cores. Remove the finished
+//!    positions before it.
+//!
+//! Without a trusted head, skip steps 2, 5 and 6, and take retention from the (V/3 + 1)th highest
+//! floor, plus 500 ms. Step 4 may also run in between on the CE 208 listings of a few validators,
+//! which finds new packages sooner.
 
 mod ancestry;
 mod cursor;

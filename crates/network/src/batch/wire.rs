@@ -1,4 +1,49 @@
-//! The format of a batch's datagrams. `docs/protocol.md` specifies it.
+//! The format of a batch's datagrams.
+//!
+//! If the ALPN ends in `/batch` or `/batch/2`, either validator may carry a short stream in
+//! datagrams of its own, beside the QUIC packets. The stream's bytes are unchanged. Those of any
+//! other peer are reset. Integers in this section are big-endian.
+//!
+//! Each direction exports 40 bytes from TLS, with the label `EXPORTER-coreguard-batch` and a
+//! context byte that is 0 if the sender dialed, and otherwise 1. The low 46 bits of the first 8
+//! bytes are the *session ID*, and the rest is the secret. A datagram therefore starts with two
+//! zero bits, which no QUIC packet does.
+//!
+//! A *batch* is up to 64 datagrams with consecutive data. Each starts with the session ID in 6
+//! bytes, the batch number in 4, its index and the batch's datagram count. These 12 bytes are the
+//! nonce with which AES-128-GCM seals the frames, without associated data. The key is the first
+//! half of the secret's keyed BLAKE3 hash of the batch number divided by 65,536, as 4 bytes. A
+//! count of 0 marks one datagram that is not acknowledged.
+//!
+//! | Type | Frame | Fields and their lengths in bytes |
+//! |---|---|---|
+//! | 0, 1 | Data; 1 if the stream ends with the block | Stream ID 4, block index 1, block length 3, offset 3, and content up to the end |
+//! | 2 | Acknowledgement | Batch number 4, mask 8 (bit i, of value 2^i, is datagram i), delay in microseconds 4 |
+//! | 3 | Query, which asks for an acknowledgement | Batch number 4 |
+//! | 4, 5 | Reset, stop | Stream ID 4, code 8 |
+//!
+//! Both directions of a stream use the ID of a unidirectional QUIC stream of its opener. Each
+//! carries at most 512 KiB in 32 *blocks*, which follow each other by index. A peer may have 32
+//! streams open. A batch is acknowledged once its last datagram, a later batch or a query has
+//! arrived. The sender repeats in a new batch whatever an acknowledgement lacks.
+//!
+//! # Calls
+//!
+//! With `/batch/2`, a validator may also send a request of up to 12 KiB as a *call*, without a
+//! stream. Each of its datagrams has a count of 0, its own batch number and one of these frames:
+//!
+//! | Type | Frame | Fields and their lengths in bytes |
+//! |---|---|---|
+//! | 6 | Request | Call ID 4, stream kind 1, request length 2, offset 2, and content up to the end |
+//! | 7 | Reply | Call ID 4, and one message up to the end |
+//! | 8 | Refusal | Call ID 4, code 8 |
+//!
+//! A request consists of length-prefixed messages, as on a stream. Nothing is acknowledged or
+//! repeated, so a caller that gets no reply uses a stream. A receiver drops duplicate datagrams,
+//! and the requests of a peer that has 16 unanswered.
+//!
+//! A call of CE 204 has the messages of that stream and then the aggregator's `Option<Validator
+//! Index>`. A call of CE 255 has one message, `Work-Package Hash ++ Assurance`, and no reply.
 
 use std::time::Duration;
 

@@ -4,6 +4,13 @@
 //! signed only at a time that a quorum has as its floor. After a correction of all wall clocks, the
 //! slot count therefore continues from the floors, also on a validator that has lost its disk. A floor is never below
 //! the time of a verified head of the ledger.
+//!
+//! Retired keys may have leaked, so neither a head nor a peer's floor proves a time after its
+//! signers' terms.
+//!
+//! A validator that cannot sign, and finds more than a third behind its floor, holds that floor
+//! until they reach it. A client lowers its floor, or blames its own clock, only if two thirds of
+//! the validators disagree with it.
 
 use std::{
     cmp::{Ordering, Reverse},

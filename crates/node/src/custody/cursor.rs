@@ -2,6 +2,10 @@
 //!
 //! The cursor is saved with a checkpoint of the store. A start that finds no cursor, or that finds
 //! records of the checkpoint missing, compares everything again. An old disk has an old cursor.
+//!
+//! | Structure | Layout, with lengths in bytes |
+//! |---|---|
+//! | `custody-cursor` value | In the JAM codec: for each core, an event count, the ranges of earlier events that remain to be compared, and an optional event with its index, which identifies the branch; the end of the compared open slots; and a byte string. That string is the index's end location 8; per section: number 4, salt 8, highest anchor slot 4, entry count 4 |
 
 use std::{ops::Range, sync::Arc};
 

@@ -3,6 +3,10 @@
 //! A parent is a package whose hash a stored report imports from or requires. Any two guarantors can
 //! sign a report with that hash, and only the package shows which core's reports count. It verifies
 //! against its hash, so a few holders suffice. See `journal/bugs/expired-parents-unverified.md`.
+//!
+//! While a retained report names a package hash in its mappings or prerequisites, K = min(V, 16)
+//! validators keep that package. With `start(i) = floor(i × V / K)`, holder `i` has the index
+//! `start(i) + hash[i] mod (start(i + 1) - start(i))`.
 
 use std::{collections::BTreeMap, mem, ops::Range, sync::Arc};
 

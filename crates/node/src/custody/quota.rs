@@ -2,6 +2,9 @@
 //!
 //! Two guarantors can sign any number of reports, and an assurer cannot tell whether a builder sent
 //! them. So it stores no more of one group's reports than admission lets an honest group sign.
+//!
+//! A successor also stores the uncertified reports that its predecessor holds. Those of the
+//! predecessor's term have a quota of their own, because both keys may have assured a whole one.
 
 use std::{
     collections::{BTreeMap, BTreeSet},

@@ -1,4 +1,25 @@
 //! Brings the head up to date.
+//!
+//! A starting validator asks the others for their heads. It neither votes nor assures until a
+//! quorum, itself included, has no later head than its own. A validator that is at most 32 blocks
+//! behind fetches those blocks, and any other fetches a snapshot of the state. Heads are compared
+//! by their voters' epoch and then by height, because retired keys can sign any height. Until that
+//! poll ends, a head of which more than a third of the voters are retired confirms no shard and
+//! changes nothing in the store.
+//!
+//! A successor without shards of its predecessor's term also asks that key before the first block,
+//! unless it is lost or released, or an earlier release has counted the term's retention to its
+//! end. A validator with an empty store waits while its schedule has ended and the authority offers
+//! no record for the present, because it may have been replaced.
+//!
+//! - Receipts need no block, and a validator of release 0.3.0 counts in the start poll as one
+//!   without a head. It may assure anything, because it makes no statement: the 682 voters that
+//!   drop an entry or close a slot all obey *Assure*.
+//! - An upgraded successor assures all its shards until it has a block, if its term had begun
+//!   before its start poll.
+//! - An `Expired` of 0.3.0 leaves 341 correct validators without the shard. If a validator repairs
+//!   an uncertified report that is anchored before the first block, and did not have its guarantee,
+//!   that shard only serves reads until the report is certified.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 

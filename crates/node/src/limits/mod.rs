@@ -1,4 +1,10 @@
 //! Budgets of which each peer has a share, and the limits that depend on the load.
+//!
+//! Memory is charged to each peer before its data is read, so a peer at its limit delays no other.
+//! A client's key costs nothing, so all clients together have a bounded share of each budget, and a
+//! full share evicts its slowest holder. Uploads have a quarter of `package_memory_mib`. Anyone can
+//! repeat a package that an earlier group has guaranteed, so such packages have a separate eighth
+//! and a separate admission rate.
 
 mod eviction;
 mod load;

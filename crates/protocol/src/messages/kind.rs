@@ -141,7 +141,7 @@ pub const GET_GUARANTOR_LOAD: u8 = 250;
 /// `-> HoldingsRequest`, `<- Bool`: whether the acceptor holds exactly those shards.
 pub const CONFIRM_HOLDINGS: u8 = 251;
 /// `-> len++[ExpiredKey]`, `<- len++[len++[Segments-Root]]`: for each key, up to two roots of expired
-/// reports whose shard the acceptor held.
+/// reports. They are those of the ledger's certified entries, or else of the shards that it held.
 pub const FIND_EXPIRED_ROOTS: u8 = 253;
 /// `-> [Anchor Slot ++ Work-Package Hash]`, `<- len++[Bool]`: whether the acceptor holds, or held until
 /// its expiry, the shard of a report with that hash and another anchor slot.

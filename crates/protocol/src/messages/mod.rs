@@ -1,4 +1,4 @@
-//! Stream kinds and message types. `docs/protocol.md` has the byte layouts.
+//! Stream kinds and message types. `docs/protocol.md` has the layouts that every client needs.
 
 mod custody;
 mod handover;

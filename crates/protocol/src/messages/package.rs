@@ -1,4 +1,42 @@
 //! Messages on a package's path from its builder to its receipt.
+//!
+//! # Direct submission
+//!
+//! ```text
+//! CE 252 Submit directly
+//! --> Core Index ++ len++[Guarantee] ++ Option<Validator Index> ++ Split (bool)
+//! --> Work-Package
+//! --> [Extrinsic], then Validator Index up to twice; or, if split, Part, repeatedly
+//! <-- Status, repeatedly
+//! Part = Offset in the bundle (u32) ++ at most 64 KiB of the extrinsics
+//! ```
+//!
+//! The acceptor of CE 200 shares the package with its co-guarantors. A builder instead opens CE 252
+//! to all three at once, and keeps its direction open. It then names each guarantor whose stream
+//! has failed, and the acceptor shares the bundle with that one. The first message has up to 72
+//! KiB, and may carry up to eight recent guarantees of packages that it imports from, so that the
+//! acceptor fetches their segments at once. Each guarantor streams the assurances that it collects,
+//! and those of the others once it knows a quorum. They are unverified, so the builder verifies
+//! them and stops the streams when it has a quorum. A stream that is still open 300 ms later gets
+//! `Available`. Release 0.3.0 refuses CE 252 as `Unsupported`.
+//!
+//! The index in the first message names an optional *aggregator*, which is a validator near the
+//! builder. Assurers of small shards then also send their assurances there, and the builder reads
+//! them unverified:
+//!
+//! ```text
+//! CE 255 Aggregate assurances
+//! --> Work-Package Hash
+//! --> FIN
+//! <-- len++[Assurance], repeatedly
+//! ```
+//!
+//! A validator serves one such stream for each package, and passes on at most one assurance of each
+//! validator.
+//!
+//! In a split upload, the builder sends each part to one guarantor, which forwards it to the other
+//! two. It opens the stream to all three, even with no parts. Nothing replaces a lost or false
+//! part, so after any failure the builder cancels all three streams and uses CE 200.
 
 use bytes::Bytes;
 use coreguard_coding::{Commitment, Shard};

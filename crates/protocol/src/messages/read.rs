@@ -1,4 +1,35 @@
 //! Requests for guarantees, shards and segments.
+//!
+//! These streams resolve repeated keys and expired parents:
+//!
+//! ```text
+//! CE 225 Survey key
+//! --> Key ++ Position (continue after it)
+//! <-- len++[Position] of the reports whose shard is held, ascending; fewer than 256 is the last page
+//!
+//! CE 247 Package
+//! --> Work-Package Hash ++ Erasure-Root
+//! <-- Work-Package, if the acceptor has refined it recently, holds a shard 0 that starts with it,
+//!     or keeps it as a parent
+//!
+//! CE 251 Confirm holdings, over a range of slots as in CE 208
+//! --> First Position ++ Last Position (included) ++ len++[Core Index] (ascending) ++ Hash
+//! <-- 1 (u8) if the hash is H([Report Hash]) of the at most 512 reports whose shard is held, or else 0
+//!
+//! CE 253 Expired roots, kept for one retention period after a package expires
+//! --> len++[1 (u8) ++ Work-Package Hash ++ Core Index ++ Anchor Slot, or 2 (u8) ++ Segments-Root], at most 16
+//! <-- len++[len++[Segments-Root]]: for each key, up to two roots of expired reports. They are those of the
+//!     ledger's certified entries, or without one, those whose shard was held.
+//!
+//! CE 218 Deleted exporter, kept as long as the roots of CE 253
+//! --> Segments-Root
+//! <-- Option<Anchor Slot>: that of the newest report with this root whose shard was deleted
+//!
+//! CE 219 Check repeated hashes
+//! --> [Anchor Slot ++ Work-Package Hash], at most 512
+//! <-- len++[Is Repeated (u8)], in the same order: 1 if a report with that hash and another anchor slot
+//!     has its shard held, or is among those of CE 253
+//! ```
 
 use std::fmt;
 

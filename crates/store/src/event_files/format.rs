@@ -1,4 +1,10 @@
 //! The frames of an event file: chunks and, once it is sealed, an index of two levels.
+//!
+//! | Structure | Layout, with lengths in bytes |
+//! |---|---|
+//! | Event file | batches of chunk frames, each padded to a multiple of 4,096. A sealed file ends with extent frames, a footer frame, zeros, and the footer's offset and length 4 each. A frame's position is its location XOR 2⁶² × its kind: 0 chunk, 1 extent, 2 footer. |
+//! | Chunk body | bounds: core 2, first and end index 8 each, first and last slot 4 each; in the JAM codec: the first index, the tree's peaks before it, and the events |
+//! | Extent or footer body | for each adjacent chunk of one core, or for each extent: its bounds, and its frame's offset and length 4 each |
 
 use std::ops::Range;
 

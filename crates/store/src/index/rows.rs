@@ -1,4 +1,12 @@
 //! The rows of the two index tables. Fields are big-endian, so byte order is the sort order.
+//!
+//! | Structure | Layout, with lengths in bytes |
+//! |---|---|
+//! | Key row | fingerprint 8, inverted location 8, anchor slot 4 |
+//! | Slot row | anchor slot 4, report hash 32, inverted location 8, core 2, shard index 2 |
+//!
+//! A fingerprint is the checksum of the key with seed salt + kind: 0 report, 1 package, 2 erasure
+//! root, 3 segments root.
 
 use bytes::{Buf, BufMut};
 

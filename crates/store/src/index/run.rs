@@ -1,6 +1,13 @@
 //! A run: the immutable index file for one range of locations.
 //!
 //! The file is the key table, the slot table, a footer frame, and the length of that frame.
+//!
+//! | Structure | Layout, with lengths in bytes |
+//! |---|---|
+//! | Footer body | key row count 8, slot row count 8, lowest and highest anchor slot 4 each; per section: number, highest anchor slot, entry count, byte count with padding 4 each |
+//!
+//! The run seed is the checksum of `index/START-END` with the salt as seed. It is also the footer's
+//! position.
 
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;

@@ -2,6 +2,10 @@
 //!
 //! The leaves come first. Each level above holds the first row of every page of the level below,
 //! so the shape follows from the row count and needs no pointers. Only the root stays in memory.
+//!
+//! | Structure | Layout, with lengths in bytes |
+//! |---|---|
+//! | Table | 4,096-byte pages of sorted rows, zero-padded, each ending in a checksum 8 (seed: run seed XOR page number). Leaves come first; each further level holds the first row of every page of the level before. |
 
 use std::cmp;
 use std::sync::Arc;

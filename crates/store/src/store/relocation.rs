@@ -2,6 +2,11 @@
 //!
 //! A validator that refills its disk appends old and new anchors to the same sections. Waiting for
 //! their newest anchors to expire would keep each old shard for a second retention period.
+//!
+//! During a refill, a section also closes when its old entries are a sixteenth of the store. If
+//! they are at least half of the section, their expiry moves the other entries to the newest
+//! section, and the section is deleted after the next checkpoint. A full disk first frees the whole
+//! blocks of the expired shards.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;

@@ -24,27 +24,44 @@ pub struct Fault {
     pub on: Option<Trigger>,
 }
 
-/// The effect of a fault. `docs/testbed.md` describes each.
+/// The effect of a fault.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 #[allow(missing_docs)]
 pub enum FaultKind {
+    /// Killed, and restarted on its disk.
     Crash,
+    /// As `Crash`, and its unsynced writes are discarded.
     PowerLoss,
+    /// Stopped by a signal.
     Pause,
+    /// Cut off from everyone.
     Partition,
+    /// Its datagrams take `value` more milliseconds.
     Delay,
+    /// Its link has `value` Mbit/s.
     Throttle,
+    /// Its refine takes `value` times as long.
     SlowRefine,
+    /// The fraction `value` of the data that it serves is altered.
     CorruptReplies,
+    /// The fraction `value` of its stored shards is altered.
     CorruptDisk,
+    /// It signs another result.
     WrongReport,
+    /// It gives its peers false segments roots, and signatures of another report.
     WrongMapping,
+    /// Killed, and restarted on an empty disk.
     Wipe,
+    /// Killed, and restarted on its disk of `value` slots before the fault.
     Rollback,
+    /// It answers no reads.
     Mute,
+    /// Its writes fail.
     DiskFull,
+    /// Its clock is `value` milliseconds ahead.
     ClockSkew,
+    /// A new key with an empty disk takes its index at the start of an epoch.
     Replace,
 }
 

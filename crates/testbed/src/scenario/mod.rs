@@ -1,4 +1,4 @@
-//! Scenario files: one TOML file describes one run. `docs/testbed.md` describes each key.
+//! Scenario files: one TOML file describes one run. Its keys are the fields of [`Scenario`].
 
 mod dist;
 mod faults;
@@ -95,25 +95,35 @@ pub struct ClusterSpec {
     pub rotation_slots: Slot,
     pub epoch_slots: Slot,
     pub retention_slots: Slot,
+    /// The CPUs of each validator, enforced by affinity.
     pub cpu_cores: Option<f64>,
+    /// The rate of each validator's and builder's link, in each direction.
     pub link_mbit: Option<f64>,
+    /// Each validator's setting of that name.
     pub cache_mib: Option<u32>,
+    /// The ledger's interval: by default 1,000, or `slot_ms` if more than 16 validators share each
+    /// CPU.
     pub block_ms: Option<u32>,
+    /// With `bytes_per_slot`, each core's admission budget. The defaults are those of a new
+    /// network.
     pub packages_per_slot: Option<u32>,
     pub bytes_per_slot: Option<u32>,
+    /// `any`, or `shards` to fetch every import from assurers.
     #[serde(default)]
     pub import_path: ImportPath,
-    /// Empty without regions.
+    /// The fraction of participants in each region. Empty without regions.
     #[serde(default)]
     pub region_shares: Vec<f64>,
     /// One row and one column per region, or empty.
     #[serde(default)]
     pub rtt_ms: Vec<Vec<f64>>,
+    /// The packet loss between regions.
     #[serde(default)]
     pub loss: f64,
     /// The largest random extra delay of a datagram.
     #[serde(default)]
     pub jitter_ms: f64,
+    /// Supported on one host only.
     pub bottleneck: Option<BottleneckSpec>,
 }
 
@@ -131,8 +141,11 @@ pub struct BottleneckSpec {
 #[serde(deny_unknown_fields)]
 #[allow(missing_docs)]
 pub struct Tickets {
+    /// The tickets that each validator makes per epoch.
     pub per_validator: u8,
+    /// The slot of the epoch in which each is submitted.
     pub submit_slot: Dist,
+    /// Each ticket's probability of an extra, invalid submission. The next two are analogous.
     #[serde(default)]
     pub invalid_share: f64,
     #[serde(default)]
@@ -152,8 +165,11 @@ pub struct Reads {
     /// Empty for every class.
     #[serde(default)]
     pub classes: Vec<String>,
+    /// The age in slots of the package to read. The nearest available package is taken.
     pub age: Option<Dist>,
+    /// The slots of the packages to read, in place of `age`.
     pub written: Option<SlotRange>,
+    /// Bounds the reads' latency. Every read must succeed.
     pub p99_ms: Option<f64>,
 }
 
@@ -178,20 +194,35 @@ pub struct Expectation {
     /// Empty for every class.
     #[serde(default)]
     pub classes: Vec<String>,
+    /// Bounds the latency minus `refine_ms`, over eligible packages, by nearest rank.
     pub p99_ms: Option<f64>,
+    /// Bounds the fraction of eligible packages with a latency of at most `slot_ms`.
     pub in_slot_min: Option<f64>,
+    /// The same, of all valid packages.
     pub offered_in_slot_min: Option<f64>,
     pub deadline_ms: Option<f64>,
+    /// Bounds the fraction of all valid packages with a latency of at most `deadline_ms`.
     pub offered_in_deadline_min: Option<f64>,
+    /// Bounds the consecutive eligible packages of one rollup with a latency above `slot_ms`.
     pub stall_max: Option<f64>,
+    /// With `available_max`, bounds the fraction of all packages that get a receipt.
     pub available_min: Option<f64>,
     pub available_max: Option<f64>,
+    /// Bounds the time from the due time until a follower of all cores has verified the
+    /// certification, over all packages with a receipt. Each host then runs one such follower.
     pub final_p99_ms: Option<f64>,
     pub holders_slot: Option<f64>,
+    /// Bounds the validators whose disks have a shard at `holders_slot`, for each package with a
+    /// receipt.
     pub holders_min: Option<ValIndex>,
+    /// Bounds the ticket forwards in the busiest slot, over the forwarding window's mean.
     pub ticket_peak_max: Option<f64>,
+    /// Bounds the bytes that validators declared lost, over all that they sent.
     pub lost_share_max: Option<f64>,
+    /// Bounds the mean resident memory per validator at its peak, in millions of bytes.
     pub rss_mb_max: Option<f64>,
+    /// Bounds the bytes on running validators' disks at the end of the range, over their shards of
+    /// available packages inside retention.
     pub disk_ratio_max: Option<f64>,
 }
 

@@ -75,38 +75,56 @@ impl RollupClass {
     }
 }
 
-/// The keys of a class that a phase may override. `docs/testbed.md` describes each.
+/// The keys of a class that a phase may override. `Load::default` has their defaults.
 #[serde_as]
 #[derive(Clone, Debug, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 #[allow(missing_docs)]
 pub struct Load {
+    /// The length of the payload and the extrinsics.
     pub bytes: Dist,
+    /// The number of imported segments.
     pub imports: Dist,
+    /// The number of exported segments.
     pub exports: Dist,
     pub program: ProgramKind,
+    /// The CPU time of refine.
     pub refine_ms: Dist,
+    /// When in its slot a package is due.
     pub offset_ms: Dist,
+    /// The mean number of packages per slot.
     pub per_slot: f64,
-    /// Replaces `per_slot` and `offset_ms`.
+    /// The period at which packages are due, from a random phase per rollup. It replaces `per_slot`
+    /// and `offset_ms`.
     pub interval_ms: Option<f64>,
     /// Whether the packages ask for more than their guarantors can compute. They are not eligible.
+    /// In a sample, stand-ins finish only the share of them that the real groups do.
     #[serde(rename = "overloaded")]
     pub is_overloaded: bool,
+    /// Class names, `self` or `any`.
     #[serde_as(as = "OneOrMany<_>")]
     pub import_from: Vec<String>,
+    /// The preferred age of an exporter, in slots.
     pub import_age: Dist,
+    /// The number of exporting packages.
     pub import_sources: Dist,
     pub import_pick: ImportPick,
+    /// The exponent of `import_pick = "zipf"`.
     pub import_zipf: f64,
     pub import_ref: ImportRef,
-    /// Whether each package imports from its predecessor. It replaces the other `import_` keys.
+    /// Whether each package imports `imports` segments of its predecessor, through a
+    /// `ChainSubmitter`. It replaces the other `import_` keys. A package's latency ends when it and
+    /// all its ancestors have receipts.
     #[serde(rename = "import_parent")]
     pub is_chained: bool,
+    /// Whether the builder computes each report too, as the client does by default.
     #[serde(rename = "report_check")]
     pub has_report_check: bool,
+    /// The number of other cores that authorize the rollup. A receipt from any of them counts.
     pub fallback_cores: usize,
+    /// The probability of each defect.
     pub invalid: BTreeMap<Defect, f64>,
+    /// The probability of each kind of repeated submission.
     pub resend: BTreeMap<Resend, f64>,
 }
 

@@ -1,6 +1,13 @@
 //! Joins waiting puts into packages, at the rate that the cores admit.
 //!
 //! A package's inputs are concatenated, so each commitment has its own offset.
+//!
+//! Puts that wait share a package of up to 4 MiB, and a longer input has its own. The gateway
+//! starts packages a little below the rate that its cores admit, and at most ten small ones per
+//! second. Each goes to the authorized core of `--core` with the fewest in progress, and the others
+//! are its fallback cores. Puts wait in order while the uplink is full or a core refuses a package
+//! for lack of capacity. A package that has started gets the whole timeout, so it may continue
+//! after its puts' 503, and is anchored again whenever its signing window ends.
 
 use std::{collections::HashMap, sync::Arc, time::Duration};
 

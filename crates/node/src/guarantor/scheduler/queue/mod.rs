@@ -3,6 +3,12 @@
 //! A guarantee needs two of three validators, so all three must choose alike. The order therefore
 //! depends on the packages, the slot and coarse CPU times, and not on the order of arrival.
 //! `journal/scheduler.md` has the reasons for the rules.
+//!
+//! The current core precedes an earlier one, and the builder that has used less CPU time precedes
+//! the others. A builder's newest package goes first, unless an older one can still end within a
+//! few slots and a co-guarantor has signed it or it has waited for too long. A package that already
+//! has a guarantee, also of an earlier group, goes last. At most three packages are safe from
+//! cancellation, so long ones always leave a thread for a builder that has used less CPU time.
 
 mod deferral;
 
