@@ -8,7 +8,7 @@ use coreguard_protocol::{ChainView, Hash, HostPort};
 
 use self::commitment::{CertifiedCommitment, Commitment, ContentCommitment};
 
-#[path = "../../crates/cli/src/gateway/commitment.rs"]
+#[path = "../../crates/gateway/src/commitment.rs"]
 #[allow(dead_code, reason = "the target uses a part of this private module")]
 mod commitment;
 

@@ -4,12 +4,11 @@ use std::{convert::Infallible, future::ready};
 
 use coreguard_client::authority::AuthorityStatus;
 use coreguard_protocol::Parameters;
+use coreguard_rpc::http::{Request, build_metrics_response, build_text_response, serve_requests};
 use coreguard_runtime::{Clock, SystemClock};
 use hyper::StatusCode;
 use prometheus_client::{metrics::gauge::ConstGauge, registry::Registry};
 use tokio::{net::TcpListener, sync::watch};
-
-use crate::http::{Request, build_metrics_response, build_text_response, serve_requests};
 
 pub async fn serve_status(
     listener: TcpListener,

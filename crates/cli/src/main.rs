@@ -10,8 +10,6 @@ mod cursor_file;
 mod delivery;
 mod description;
 mod devnet;
-mod gateway;
-mod http;
 mod inputs;
 mod logger;
 mod output;

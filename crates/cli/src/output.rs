@@ -110,10 +110,7 @@ pub fn print_file_progress(state: &str, FileProgress { completed_len, total_len 
 
 /// Formats `error` and its causes, except a cause that the text before it already quotes.
 pub fn format_error(error: &anyhow::Error) -> String {
-    error.chain().skip(1).fold(error.to_string(), |text, cause| {
-        let cause = cause.to_string();
-        if text.ends_with(&cause) { text } else { format!("{text}: {cause}") }
-    })
+    coreguard_runtime::format_error(error.as_ref())
 }
 
 /// Formats a time since the Unix epoch as in RFC 3339.

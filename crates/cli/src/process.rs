@@ -1,11 +1,12 @@
 //! The process's runtime, signals and resource limits.
 
-use std::{num::NonZeroUsize, sync::LazyLock, thread, time::Duration};
+use std::{net::SocketAddr, num::NonZeroUsize, sync::LazyLock, thread, time::Duration};
 
 use anyhow::{Context, Result, anyhow};
 use coreguard_runtime::{build_client_executor, build_executor};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::{
+    net::TcpListener,
     runtime::{Builder, Runtime},
     signal::unix::{SignalKind, signal},
     sync::watch,
@@ -131,4 +132,10 @@ pub async fn wait_for_signal_handlers() {
 /// As [`run_until_shutdown`], for a task whose interruption is a failure.
 pub fn run_interruptible<T>(task: impl Future<Output = Result<T>>) -> Result<T> {
     run_until_shutdown(task)?.ok_or_else(|| anyhow!("interrupted"))
+}
+
+/// Listens on `address`, which is the value of the command-line option `option_name`.
+pub async fn bind_listener(address: SocketAddr, option_name: &str) -> Result<TcpListener> {
+    (TcpListener::bind(address).await)
+        .with_context(|| format!("cannot listen on TCP {address}, which {option_name} sets"))
 }

@@ -18,6 +18,7 @@
 mod backend;
 mod error;
 mod follow;
+pub mod http;
 mod jip2;
 mod limits;
 mod methods;
@@ -28,5 +29,5 @@ mod server;
 mod submissions;
 mod views;
 
-pub use limits::{discard_input, wait_for_eviction};
+pub use limits::wait_for_eviction;
 pub use server::{Server, StartError};

@@ -5,6 +5,7 @@
 mod backoff;
 mod budget;
 mod clock;
+mod errors;
 mod executor;
 mod rate_limiter;
 mod reading;
@@ -15,6 +16,7 @@ mod workers;
 pub use backoff::Backoff;
 pub use budget::{ByteBudget, BytePermit};
 pub use clock::{Clock, FlooredClock, RawClock, SystemClock, TokioClock, get_thread_cpu_time};
+pub use errors::format_error;
 pub use executor::{EXECUTOR_THREAD_NAME, build_client_executor, build_executor};
 pub use rate_limiter::RateLimiter;
 pub use reading::{read_limited, read_limited_text};

@@ -2,34 +2,26 @@
 
 use std::{
     collections::BTreeSet,
-    future::pending,
     net::SocketAddr,
     num::{NonZeroU16, NonZeroUsize},
     path::PathBuf,
-    sync::Arc,
     time::Duration,
 };
 
 use anyhow::{Result, ensure};
 use coreguard_client::{Client, Error, SubmitOptions};
 use coreguard_evm::Chain;
+use coreguard_gateway::{GatewayConfig, serve_gateway};
 use coreguard_protocol::CoreIndex;
-use coreguard_runtime::SystemClock;
 
 use crate::{
-    gateway::{Batcher, Gateway, Operation, Publisher, Readiness},
-    http::{bind_listener, serve_requests},
     inputs::{NetworkArg, load_seed},
     output::{Report, print_text},
-    process::{build_runtime, ignore_hangup, raise_open_file_limit, run_on_runtime},
+    process::{bind_listener, build_runtime, ignore_hangup, raise_open_file_limit, run_on_runtime},
 };
 
 /// One thread moves packets while the other copies an HTTP body.
 const THREAD_COUNT: NonZeroUsize = NonZeroUsize::new(2).unwrap();
-
-/// A put waits for about three blocks, so 1,000 per second need some thousands.
-const DEFAULT_MAX_PUTS: usize = 8_192;
-const DEFAULT_MAX_LARGE_PUTS: usize = 32;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -67,7 +59,7 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<Report> {
     raise_open_file_limit();
-    let task = async |client: &Client| serve_gateway(&args, client).await;
+    let task = async |client: &Client| run_gateway(&args, client).await;
     run_on_runtime(
         build_runtime(THREAD_COUNT)?,
         args.network.run_with_link_rate(args.link_mbit, task),
@@ -75,48 +67,23 @@ pub fn run(args: Args) -> Result<Report> {
     Ok(Report::default())
 }
 
-async fn serve_gateway(args: &Args, client: &Client) -> Result<()> {
+async fn run_gateway(args: &Args, client: &Client) -> Result<()> {
     ignore_hangup()?;
     let (cores, core_count) =
         (BTreeSet::from_iter(args.cores.clone()), client.parameters().core_count());
     if let Some(&core) = cores.last() {
         ensure!(core < core_count, Error::UnknownCore { core, core_count });
     }
-    let timeout = Duration::from_secs(args.timeout_secs);
-    let readiness = Arc::new(Readiness::new(client.clone()));
-    let publisher = args.key.as_deref().map(load_seed).transpose()?.map(|seed| {
-        let key = seed.derive_signing_key();
-        let publisher = Publisher::new(client.clone(), key, cores, timeout);
-        Arc::new(match args.strict_from {
-            Some(_) => publisher.with_l1_clock(SystemClock),
-            None => publisher,
-        })
-    });
-    let (max_puts, max_gets) =
-        (args.max_puts.map(|count| count.get().into()), args.max_gets.get().into());
-    let max_large_puts = max_puts.unwrap_or(DEFAULT_MAX_LARGE_PUTS);
-    let max_puts = max_puts.unwrap_or(DEFAULT_MAX_PUTS);
-    let gateway = Arc::new(Gateway {
-        client: client.clone(),
-        batcher: publisher.clone().map(|publisher| Batcher::start(publisher, readiness.clone())),
-        readiness,
-        timeout,
-        puts: Operation::new("put", max_puts, max_large_puts),
-        gets: Operation::new("get", max_gets, max_gets),
+    let config = GatewayConfig {
+        key: args.key.as_deref().map(load_seed).transpose()?.map(|seed| seed.derive_signing_key()),
+        cores,
+        max_puts: args.max_puts.map(|count| count.get().into()),
+        max_gets: args.max_gets.get().into(),
+        timeout: Duration::from_secs(args.timeout_secs),
         strict_start: args.strict_from.map(Duration::from_secs),
         l1_chain: args.l1_rpc_url.as_deref().map(Chain::new).transpose()?,
-    });
+    };
     let listener = bind_listener(args.listen, "--listen").await?;
     print_text(format_args!("ready: http://{}\n", listener.local_addr()?))?;
-    let keep_connections_warm = async {
-        match publisher {
-            Some(publisher) => publisher.keep_connections_warm().await,
-            None => pending().await,
-        }
-    };
-    let handle_request = move |request| gateway.clone().handle_request(request);
-    tokio::select! {
-        never = serve_requests(listener, max_puts + max_gets, handle_request) => match never {},
-        never = keep_connections_warm => match never {},
-    }
+    match serve_gateway(client.clone(), config, listener).await {}
 }

@@ -21,10 +21,9 @@ use serde_json::json;
 
 use crate::{
     authority_monitor::serve_status,
-    http::bind_listener,
     inputs::{NetworkArg, NetworkFileArg, ParameterArgs, STANDARD_STREAM, load_seed, read_text},
     output::{Report, create_output, format_time, print_text},
-    process::{ignore_hangup, run_interruptible, run_until_shutdown},
+    process::{bind_listener, ignore_hangup, run_interruptible, run_until_shutdown},
 };
 
 #[derive(clap::Subcommand)]

@@ -44,7 +44,7 @@ impl LoadedState {
     pub fn revalidate_target(self, schedule: &Schedule) -> Self {
         match self.target.as_ref().map(|target| target.check_roster(schedule)) {
             Some(Err(error)) => {
-                let error = self.error.or(Some(format_error(&error.into())));
+                let error = self.error.or(Some(format_error(&AuthorityError::from(error))));
                 Self { error, ..Self::default() }
             }
             _ => self,

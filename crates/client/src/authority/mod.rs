@@ -29,7 +29,7 @@ use coreguard_protocol::{
 };
 pub use coreguard_recovery::Resolver;
 use coreguard_recovery::create_system_resolver;
-use coreguard_runtime::{Clock, TokioClock};
+use coreguard_runtime::{Clock, TokioClock, format_error};
 pub use desired_state::{DesiredState, DesiredStateError, ProgramId, Rollup};
 pub use exchange::Exchange;
 use exchange::{Answer, count_indices, get_median_time};
@@ -450,11 +450,4 @@ fn check_key(schedule: &Schedule, actual: Public) -> Result<(), AuthorityError> 
 fn check_quorum(client: &Client, actual: usize) -> Result<(), AuthorityError> {
     let quorum = client.parameters().quorum();
     if actual >= quorum { Ok(()) } else { Err(AuthorityError::BelowQuorum { quorum, actual }) }
-}
-
-fn format_error(error: &AuthorityError) -> String {
-    match std::error::Error::source(error) {
-        Some(source) => format!("{error}: {source}"),
-        None => error.to_string(),
-    }
 }

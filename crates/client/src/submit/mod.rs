@@ -7,7 +7,8 @@
 //!
 //! `monitor` knows which groups can sign before a package is sent.
 //! `issuer` issues the same work as further packages, when `admission_tracker` or `fallback`
-//! allow it, and `resume` continues those in a `journal`. `watch` waits for a package that another process has sent.
+//! allow it, and `resume` continues those in a `journal`. `watch` waits for a package that another
+//! process has sent.
 //!
 //! `chain` pipelines the blocks of a rollup. `running` tells a child that its parent is in flight.
 

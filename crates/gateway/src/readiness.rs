@@ -8,7 +8,7 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-use super::Failure;
+use crate::Failure;
 
 /// A check sends a request to every validator, so its result is reused for this long.
 const CHECK_INTERVAL: Duration = Duration::from_secs(3);

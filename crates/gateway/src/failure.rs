@@ -2,13 +2,12 @@
 
 use std::fmt::Display;
 
+use coreguard_rpc::http::{Response, build_response, build_text_response};
 use hyper::{
     StatusCode,
     header::{HeaderValue, RETRY_AFTER},
 };
 use serde_json::json;
-
-use crate::http::{Response, build_response, build_text_response};
 
 /// The status on which EigenDA's variant of `op-node` drops a commitment.
 pub const INVALID_STATUS: StatusCode = StatusCode::IM_A_TEAPOT;

@@ -13,7 +13,7 @@ use coreguard_recovery::Source;
 use hyper::StatusCode;
 use tokio::time::timeout;
 
-use super::{
+use crate::{
     Failure,
     commitment::{CertifiedCommitment, Commitment, ParseError},
     content_reader,

@@ -13,7 +13,7 @@ use hyper::StatusCode;
 use prometheus_client::registry::Registry;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use super::{Failure, metrics::OperationMetrics};
+use crate::{Failure, metrics::OperationMetrics};
 
 pub struct Operation {
     name: &'static str,

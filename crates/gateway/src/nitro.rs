@@ -6,15 +6,15 @@ use base64::{Engine, prelude::BASE64_STANDARD};
 use bytes::Bytes;
 use coreguard_client::PackageBuilder;
 use coreguard_evm::hash_keccak;
+use coreguard_rpc::http::{Response, build_response};
 use coreguard_runtime::{Pool, run_blocking};
 use hyper::{StatusCode, body::Incoming};
 use serde_json::{Map, Value, json};
 
-use super::{
+use crate::{
     Failure, Gateway, commitment::PREFIX, failure::INVALID_STATUS, operation::Permit,
     reader::parse_commitment,
 };
-use crate::http::{Response, build_response};
 
 /// Five big-endian integers precede the certificate in a sequencer message.
 const HEADER_LEN: usize = 40;
@@ -104,7 +104,7 @@ fn convert_store_failure(failure: Failure) -> RpcError {
 }
 
 impl Gateway {
-    pub(super) async fn handle_nitro(&self, body: Incoming) -> Response {
+    pub(crate) async fn handle_nitro(&self, body: Incoming) -> Response {
         let start_time = Instant::now();
         let max_len = 2 * PackageBuilder::max_file_len() + MAX_ENVELOPE_LEN;
         let (id, result) = match self.receive_body(body, max_len).await {

@@ -2,6 +2,7 @@
 //!
 //! | Module | Duty |
 //! |---|---|
+//! | `server` | The configuration, and the start of the other parts |
 //! | `alt_da`, `nitro` | The two protocols |
 //! | `batcher` | Joins waiting puts into packages |
 //! | `publisher`, `cores`, `queue` | Has one package certified |
@@ -20,6 +21,7 @@ mod publisher;
 mod queue;
 mod reader;
 mod readiness;
+mod server;
 
 use std::{
     ops::Range,
@@ -33,6 +35,7 @@ use std::{
 use bytes::Bytes;
 use coreguard_client::{Client, PackageBuilder};
 use coreguard_evm::Chain;
+use coreguard_rpc::http::{Request, Response, build_metrics_response, build_text_response};
 use coreguard_rpc::wait_for_eviction;
 use http_body_util::BodyExt;
 use hyper::{
@@ -43,11 +46,16 @@ use hyper::{
 use prometheus_client::registry::Registry;
 use tokio::time::timeout;
 
-pub use self::{
-    batcher::Batcher, operation::Operation, publisher::Publisher, readiness::Readiness,
+pub use self::server::{GatewayConfig, serve_gateway};
+use self::{
+    batcher::Batcher,
+    commitment::Commitment,
+    failure::Failure,
+    operation::{Operation, Permit},
+    publisher::Publisher,
+    reader::StrictTime,
+    readiness::Readiness,
 };
-use self::{commitment::Commitment, failure::Failure, operation::Permit, reader::StrictTime};
-use crate::http::{Request, Response, build_metrics_response, build_text_response};
 
 /// A response body that counts towards `--max-gets` until it is sent.
 struct PermittedBody {
@@ -61,22 +69,22 @@ impl AsRef<[u8]> for PermittedBody {
     }
 }
 
-pub struct Gateway {
-    pub client: Client,
+struct Gateway {
+    client: Client,
     /// `None` makes the gateway read-only.
-    pub batcher: Option<Batcher>,
-    pub readiness: Arc<Readiness>,
+    batcher: Option<Batcher>,
+    readiness: Arc<Readiness>,
     /// The limit on receiving a put's body, and on a get's fetch.
-    pub timeout: Duration,
-    pub puts: Operation,
-    pub gets: Operation,
+    timeout: Duration,
+    puts: Operation,
+    gets: Operation,
     /// The L1 time from which the strict rules apply.
-    pub strict_start: Option<Duration>,
-    pub l1_chain: Option<Chain>,
+    strict_start: Option<Duration>,
+    l1_chain: Option<Chain>,
 }
 
 impl Gateway {
-    pub async fn handle_request(self: Arc<Self>, request: Request) -> Response {
+    async fn handle_request(self: Arc<Self>, request: Request) -> Response {
         let (parts, body) = request.into_parts();
         let path = parts.uri.path().trim_matches('/');
         let (route, argument) = path.split_once('/').unwrap_or((path, ""));

@@ -1,10 +1,8 @@
 //! The HTTP server of the gateway and of the authority's metrics.
 
-use std::{convert::Infallible, fmt::Display, io, net::SocketAddr, sync::Arc, time::Duration};
+use std::{convert::Infallible, fmt::Display, io, sync::Arc, time::Duration};
 
-use anyhow::{Context, Result};
 use bytes::Bytes;
-use coreguard_rpc::discard_input;
 use http_body_util::Full;
 use hyper::{
     StatusCode,
@@ -22,7 +20,11 @@ use tokio::{
     time::sleep,
 };
 
+use crate::limits::discard_input;
+
+/// A request whose body is still arriving.
 pub type Request = hyper::Request<Incoming>;
+/// A response with its whole body.
 pub type Response = hyper::Response<Full<Bytes>>;
 
 /// Connections beyond these and those of waiting requests stay in the listen backlog.
@@ -30,12 +32,6 @@ const SPARE_CONNECTION_COUNT: usize = 1_024;
 /// A client that reads nothing for this long is disconnected, which frees its response.
 const SEND_TIMEOUT_MS: u32 = 30_000;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
-
-/// Listens on `address`, which is the value of the command-line option `option_name`.
-pub async fn bind_listener(address: SocketAddr, option_name: &str) -> Result<TcpListener> {
-    (TcpListener::bind(address).await)
-        .with_context(|| format!("cannot listen on TCP {address}, which {option_name} sets"))
-}
 
 /// Answers each request with `handle`, whose future is dropped if the client disconnects. Up to
 /// `max_waiting_count` of those futures take long.
@@ -80,6 +76,7 @@ async fn accept_connection(listener: &TcpListener) -> io::Result<TcpStream> {
     Ok(socket)
 }
 
+/// Returns a response whose `content_type` a browser must not guess.
 pub fn build_response(status: StatusCode, content_type: &'static str, body: Bytes) -> Response {
     let mut response = Response::new(Full::new(body));
     *response.status_mut() = status;
@@ -90,10 +87,12 @@ pub fn build_response(status: StatusCode, content_type: &'static str, body: Byte
     response
 }
 
+/// Returns `text` as one line of plain text.
 pub fn build_text_response(status: StatusCode, text: impl Display) -> Response {
     build_response(status, "text/plain; charset=utf-8", format!("{text}\n").into())
 }
 
+/// Returns the metrics of `registry` in the OpenMetrics format.
 pub fn build_metrics_response(registry: &Registry) -> Response {
     let mut text = String::new();
     encode(&mut text, registry).expect("a String accepts any text");

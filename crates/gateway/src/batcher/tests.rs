@@ -9,7 +9,7 @@ use futures::future::join_all;
 use tokio::time::timeout;
 
 use super::*;
-use crate::gateway::{Operation, commitment::Commitment, reader::fetch_input};
+use crate::{Operation, commitment::Commitment, reader::fetch_input};
 
 const TIMEOUT: Duration = Duration::from_secs(90);
 

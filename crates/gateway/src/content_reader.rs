@@ -7,7 +7,7 @@ use coreguard_recovery::Error::{Expired, SegmentIndexOutOfRange};
 use coreguard_runtime::{Pool, run_blocking};
 use futures::FutureExt;
 
-use super::commitment::ContentCommitment;
+use crate::commitment::ContentCommitment;
 
 /// Returns an input only if it is certified, since the rollup's other nodes must be able to read it
 /// too. Returns `None` only if the network retains no input that has `commitment`.

@@ -4,6 +4,8 @@ use std::{ops::Range, time::Instant};
 
 use bytes::Bytes;
 use coreguard_client::PackageBuilder;
+use coreguard_rpc::http::{Response, build_response};
+use coreguard_runtime::format_error;
 use http_range_header::{RangeUnsatisfiableError, parse_range_header};
 use hyper::{
     HeaderMap, StatusCode,
@@ -12,14 +14,10 @@ use hyper::{
     http::request::Parts,
 };
 
-use super::{
+use crate::{
     Failure, Gateway,
     commitment::Commitment,
     reader::{StrictTime, find_entry, parse_commitment},
-};
-use crate::{
-    http::{Response, build_response},
-    output::format_error,
 };
 
 const INCLUSION_PARAMETER: &str = "l1_inclusion_block_number";
@@ -55,7 +53,7 @@ fn set_content_range(response: &mut Response, range: &str, input_len: usize) {
 }
 
 impl Gateway {
-    pub(super) async fn handle_put(&self, body: Incoming) -> Response {
+    pub(crate) async fn handle_put(&self, body: Incoming) -> Response {
         let start_time = Instant::now();
         let put_body = async {
             let batcher = self.get_batcher()?;
@@ -70,7 +68,7 @@ impl Gateway {
         })
     }
 
-    pub(super) async fn handle_get(&self, request: &Parts, text: &str) -> Response {
+    pub(crate) async fn handle_get(&self, request: &Parts, text: &str) -> Response {
         let start_time = Instant::now();
         let result = self.get_range(request, text).await;
         self.gets.record_result(start_time, &result);
@@ -113,12 +111,12 @@ impl Gateway {
             ))
         })?;
         let time = (l1_chain.fetch_block_time(number).await)
-            .map_err(|error| Failure::from_outage(format_error(&error.into())))?;
+            .map_err(|error| Failure::from_outage(format_error(&error)))?;
         let message = format!("the node of --l1-rpc-url has no block {number} yet");
         Ok(self.select_strict_time(time.ok_or_else(|| Failure::from_outage(message))?))
     }
 
-    pub(super) async fn handle_proof(&self, text: &str) -> Response {
+    pub(crate) async fn handle_proof(&self, text: &str) -> Response {
         let start_time = Instant::now();
         let result = self.run_with_timeout(self.fetch_proof(text)).await;
         self.gets.record_result(start_time, &result);

@@ -26,7 +26,7 @@ use hyper::StatusCode;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{
+use crate::{
     Failure,
     commitment::CertifiedCommitment,
     cores::{Cores, Limits},
