@@ -13,6 +13,34 @@
 
 What a client's author, a builder or an operator acts on stayed: formats, limits, conditions and procedures.
 
+## The second cut, for 0.4.0
+
+**Problem.** The ledger and its features brought the manual to 42,900 words and the changelog to 7,900 (`wc -w` at ee24eced). Each change had added its special cases to a page, and some passages still described the polls that the ledger replaced.
+
+**Choice.** The notes of the first cut, below, went stale in the journal. So this time a reason, format or threshold went to the doc comment of the code that depends on it, where a change is likely to update it.
+
+| Content | Now in |
+|---|---|
+| The bytes of the store's files, and its small state files | Each module of `crates/store`, and `directory.rs` |
+| Batch datagrams, calls and direct submission | `network/src/batch/wire.rs` and `protocol/src/messages/package.rs` |
+| Repeated keys, expired parents, listing and following | `recovery` and `client`, with the streams in `messages/read.rs` |
+| The ledger's start poll, listing order and recovery | `node/src/ledger/sync.rs`, and the modules of `ledger` |
+| Scenario keys | The fields in `testbed/src/scenario` |
+| The changelog's lists of fixes | The commits. Each release keeps its upgrade steps, and its fixes of data loss and wrong answers. |
+| Superseded and secondary measurements | `git show ee24eced:docs/performance.md` |
+
+The manual then had about 24,600 words, and the changelog 5,200, most of which are upgrade steps. The cost is that an independent follower or a verifier of finality proofs can no longer be written from `docs/` alone. A client that submits, verifies receipts and reads still can.
+
+**What was wrong.**
+
+- The protocol page described 0.3.0's comparison of schedule records, which the ledger has replaced.
+- The architecture said that a starting validator assures once R peers share its time. It waits for a quorum's heads.
+- The ledger's page said that no jump of the clocks shortens retention. A jump of the monotonic clocks can, by eight slots.
+- The RPC page promised `imports` in a guarantee, which the server does not send.
+- No page stated the conditions of the final order and of the gateway's verdicts.
+
+**Checked.** The operator guide's commands ran as written, from creating a network to a replacement and a rotation of the authority's key. So did those of the README and the gateway, on a devnet of 18 validators. The commands that compile something, the EVM commands and the Rust and Python examples were not run again.
+
 ## Notes that left the manual
 
 They describe the code at b8a2fb3, and are not kept up to date.
