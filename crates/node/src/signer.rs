@@ -7,8 +7,8 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use coreguard_ledger::Permission;
 use coreguard_protocol::{
-    AddressAnnouncement, Assurance, ChainView, CoreBudget, HostPort, Package, Reason, Refusal,
-    Seed, Signature, SigningKey, Slot, WorkReportHash, get_guarantee_message,
+    AddressAnnouncement, Assurance, ChainView, CoreBudget, CoreIndex, HostPort, Package, Reason,
+    Refusal, Seed, Signature, SigningKey, Slot, ValIndex, WorkReportHash, get_guarantee_message,
     messages::{ReportSignature, TicketBody, TicketEnvelope, TicketId},
 };
 use coreguard_runtime::{Pool, run_blocking, run_durable_write};
@@ -27,6 +27,9 @@ use crate::{
 
 /// The signing log keeps this many reports, or those of a signing window if that can have more.
 const MIN_LOGGED_REPORTS: usize = 65_536;
+
+/// The core, report hash and validator index of an assurance that has passed all rules.
+pub struct AssurancePermit((CoreIndex, WorkReportHash, ValIndex));
 
 pub struct Signer {
     key: SigningKey,
@@ -132,12 +135,35 @@ impl Signer {
         synced.map(drop).ok_or(Reason::Syncing.retry_after(SYNCING_RETRY_DELAY))
     }
 
-    /// Signs only what the ledger's rule Assure permits, so that no receipt's package expires.
-    pub async fn sign_assurance(&self, shard: &AssurableShard) -> Result<Assurance, Refusal> {
+    /// As [`Self::permit_assurances`] and [`Self::sign_assurances`] for one shard.
+    pub async fn sign_assurance(&self, shard: AssurableShard) -> Result<Assurance, RequestError> {
+        let permits = self.permit_assurances(vec![Ok(shard)]).await;
+        let result = self.sign_assurances(permits).pop().expect("each shard has a result");
+        result.map(|(_, assurance)| assurance)
+    }
+
+    /// Permits only what the ledger's rule Assure does, so that no receipt's package expires.
+    pub async fn permit_assurances(
+        &self,
+        shards: Vec<Result<AssurableShard, RequestError>>,
+    ) -> Vec<Result<AssurancePermit, RequestError>> {
+        let readiness = self.check_synced().and_then(|()| {
+            let epoch = self.chain.get_epoch_at(self.chain.get_current_slot());
+            epoch.map(drop).ok_or(Reason::UnknownEpoch.into())
+        });
+        let mut permits = Vec::with_capacity(shards.len());
+        for shard in shards {
+            permits.push(match (shard, readiness) {
+                (Ok(shard), Ok(())) => self.permit_assurance(&shard).await.map_err(Into::into),
+                (Ok(_), Err(refusal)) => Err(refusal.into()),
+                (Err(error), _) => Err(error),
+            });
+        }
+        permits
+    }
+
+    async fn permit_assurance(&self, shard: &AssurableShard) -> Result<AssurancePermit, Refusal> {
         let (chain, guarantee) = (&self.chain, shard.guarantee());
-        self.check_synced()?;
-        let slot = chain.get_current_slot();
-        chain.get_epoch_at(slot).ok_or(Reason::UnknownEpoch)?;
         if guarantee.anchor_slot() < chain.get_retained_start() {
             return Err(Reason::Expired.into());
         }
@@ -156,7 +182,21 @@ impl Signer {
             return Err(Reason::StaleAnchor.into());
         }
         let validator = chain.parameters().get_shard_holder(guarantee.core(), shard.index());
-        Ok(Assurance::sign(chain.network(), guarantee, validator, &self.key))
+        Ok(AssurancePermit((guarantee.core(), guarantee.report_hash(), validator)))
+    }
+
+    /// Signs all `permits` in one batch, and passes their errors on.
+    pub fn sign_assurances(
+        &self,
+        permits: Vec<Result<AssurancePermit, RequestError>>,
+    ) -> Vec<Result<(WorkReportHash, Assurance), RequestError>> {
+        let shards = Vec::from_iter(permits.iter().flatten().map(|permit| permit.0));
+        let mut assurances =
+            Assurance::sign_all(self.chain.network(), &shards, &self.key).into_iter();
+        let mut to_result = |AssurancePermit((_, report_hash, _))| {
+            (report_hash, assurances.next().expect("each permit has an assurance"))
+        };
+        permits.into_iter().map(|permit| permit.map(&mut to_result)).collect()
     }
 
     /// Signs that the shards of an earlier holder of this validator's index are durable here.

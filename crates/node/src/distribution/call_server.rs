@@ -9,12 +9,12 @@ use coreguard_protocol::{
     Assurance, ChainView, Reason, ReportGuarantee, ValIndex, WorkPackageHash, codec, messages::kind,
 };
 use coreguard_runtime::RateLimiter;
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::{Aggregator, Assurer};
-use crate::{chain::Chain, custody::Arrival, request::RequestError};
+use crate::{chain::Chain, custody::Arrival, request::RequestError, signer::AssurancePermit};
 
 /// The mean time between two assurances to one aggregator, and the burst. Builders choose their
 /// aggregators, and must not direct the assurances of all cores at one validator.
@@ -55,13 +55,20 @@ impl CallServer {
         loop {
             tokio::select! {
                 biased;
-                Some(()) = batches.next() => {}
+                Some((mut pushes, mut permits)) = batches.next() => {
+                    // The batches of one commit end together, and share one batch of signatures.
+                    while let Some(Some((more_pushes, more_permits))) = batches.next().now_or_never() {
+                        Vec::extend(&mut pushes, more_pushes);
+                        Vec::extend(&mut permits, more_permits);
+                    }
+                    self.answer_pushes(pushes, permits);
+                }
                 calls = self.endpoint.accept_calls() => {
                     let Some(calls) = calls else { return };
                     let (pushes, arrivals): (Vec<_>, _) =
                         calls.into_iter().filter_map(|call| self.route_call(call)).unzip();
                     if !pushes.is_empty() {
-                        batches.push(self.answer_pushes(pushes, arrivals));
+                        batches.push(self.assurer.store_all(arrivals).map(|permits| (pushes, permits)));
                     }
                 }
             }
@@ -91,13 +98,17 @@ impl CallServer {
         }
     }
 
-    async fn answer_pushes(&self, pushes: Vec<PendingPush>, arrivals: Vec<Arrival>) {
-        let results = self.assurer.assure_all(arrivals).await;
+    fn answer_pushes(
+        &self,
+        pushes: Vec<PendingPush>,
+        permits: Vec<Result<AssurancePermit, RequestError>>,
+    ) {
+        let results = self.assurer.sign_all(permits);
         for (PendingPush { call, package_hash, aggregator }, result) in
             pushes.into_iter().zip(results)
         {
             match result {
-                Ok(assurance) => {
+                Ok((_, assurance)) => {
                     if call.reply(codec::encode(&assurance))
                         && let Some(aggregator) = aggregator
                     {

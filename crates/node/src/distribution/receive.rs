@@ -20,7 +20,7 @@ use crate::{
     custody::{Arrival, Custody, Origin},
     limits::{MemoryBudget, PerPeerMutex},
     request::{Request, RequestError},
-    signer::Signer,
+    signer::{AssurancePermit, Signer},
 };
 
 /// Memory for shards between their announcement and their fsync.
@@ -57,32 +57,31 @@ impl Assurer {
 
     /// Stores a guarantee and this validator's shard of it, and returns the assurance.
     pub async fn assure(&self, arrival: Arrival) -> Result<Assurance, RequestError> {
-        self.assure_all(vec![arrival]).await.pop().expect("each arrival has a result")
+        let mut results = self.sign_all(self.store_all(vec![arrival]).await);
+        results.pop().expect("each arrival has a result").map(|(_, assurance)| assurance)
     }
 
-    /// As [`Self::assure`] for each of `arrivals`, which share one commit.
-    pub async fn assure_all(&self, arrivals: Vec<Arrival>) -> Vec<Result<Assurance, RequestError>> {
-        let results = self.store_and_sign(arrivals).await.into_iter();
-        results.map(|result| result.map(|(_, assurance)| assurance)).collect()
-    }
-
-    async fn store_and_sign(
+    /// Stores `arrivals` in one commit, and returns a permit for each assurance.
+    pub async fn store_all(
         &self,
         arrivals: Vec<Arrival>,
-    ) -> Vec<Result<(WorkReportHash, Assurance), RequestError>> {
-        let (count, mut results) = (arrivals.len(), Vec::with_capacity(arrivals.len()));
-        let outcomes = match self.custody.ingest.store_all(Origin::Live, arrivals).await {
-            Ok(outcomes) => outcomes,
-            Err(reason) => return vec![Err(reason.into()); count],
+    ) -> Vec<Result<AssurancePermit, RequestError>> {
+        let count = arrivals.len();
+        let shards = match self.custody.ingest.store_all(Origin::Live, arrivals).await {
+            Ok(outcomes) => (outcomes.into_iter())
+                .map(|outcome| Ok(outcome?.into_assurable().ok_or(Reason::BadShard)?))
+                .collect(),
+            Err(reason) => (0..count).map(|_| Err(reason.into())).collect(),
         };
-        for outcome in outcomes {
-            let sign = async {
-                let shard = outcome?.into_assurable().ok_or(Reason::BadShard)?;
-                Ok((shard.guarantee().report_hash(), self.signer.sign_assurance(&shard).await?))
-            };
-            results.push(sign.await);
-        }
-        results
+        self.signer.permit_assurances(shards).await
+    }
+
+    /// Signs the results of one or more calls of [`Self::store_all`] in one batch.
+    pub fn sign_all(
+        &self,
+        permits: Vec<Result<AssurancePermit, RequestError>>,
+    ) -> Vec<Result<(WorkReportHash, Assurance), RequestError>> {
+        self.signer.sign_assurances(permits)
     }
 
     /// Serves CE 204.
@@ -173,7 +172,7 @@ impl Assurer {
         }
         let arrivals = (batch.into_iter())
             .map(|(guarantee, shard)| Arrival::from_unverified(guarantee, Some(shard.into())));
-        let outcomes = self.store_and_sign(arrivals.collect()).await;
+        let outcomes = self.sign_all(self.store_all(arrivals.collect()).await);
         // A failed commit stores none of them.
         let is_disk_full = |outcome: &Result<_, RequestError>| {
             outcome.as_ref().is_err_and(|error| error.0.reason == Reason::DiskFull)

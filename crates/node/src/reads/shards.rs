@@ -66,7 +66,7 @@ impl Reads {
             })
         };
         let shard = read.run_job(check_shard).await?;
-        read.reply(&self.signer.sign_assurance(&shard).await?).await
+        read.reply(&self.signer.sign_assurance(shard).await?).await
     }
 
     /// Serves CE 138.

@@ -1,11 +1,15 @@
-//! ZIP 215's batch equation, with the signers' keys kept decompressed.
+//! Ed25519 in batches: signing, and ZIP 215's batch equation with the signers' keys kept decompressed.
 //!
 //! An assurer checks 680 signatures per slot, all from the same 1,023 keys. `ed25519-zebra`
 //! decompresses each key again for every batch, which is a third of its time.
 
 #[cfg(target_arch = "x86_64")]
+mod avx2;
+#[cfg(target_arch = "x86_64")]
 mod ifma;
 mod key_cache;
+#[cfg(target_arch = "x86_64")]
+mod signing;
 
 use curve25519_dalek::{
     EdwardsPoint, Scalar,
@@ -16,7 +20,13 @@ use curve25519_dalek::{
 use sha2::{Digest, Sha512};
 
 use self::key_cache::KeyCache;
+#[cfg(target_arch = "x86_64")]
+pub use self::signing::sign_batch;
 use crate::SignedMessage;
+
+fn compute_challenge(nonce: &[u8; 32], key: &[u8; 32], message: &[u8]) -> Scalar {
+    Scalar::from_hash(Sha512::new().chain_update(nonce).chain_update(key).chain_update(message))
+}
 
 /// The claim that `nonce + challenge * key - response * B` has small order.
 struct Equation {
@@ -31,9 +41,8 @@ impl Equation {
     fn from_claim(SignedMessage { signer, message, signature }: &SignedMessage) -> Option<Self> {
         let (key, signature) = (signer.to_bytes(), signature.to_bytes());
         let nonce = *signature.first_chunk()?;
-        let hasher = Sha512::new().chain_update(nonce).chain_update(key).chain_update(message);
         let response = Scalar::from_canonical_bytes(*signature.last_chunk()?).into_option()?;
-        Some(Self { nonce, key, challenge: Scalar::from_hash(hasher), response })
+        Some(Self { nonce, key, challenge: compute_challenge(&nonce, &key, message), response })
     }
 }
 
@@ -42,6 +51,10 @@ pub fn is_valid_batch(claims: &[SignedMessage]) -> bool {
     let Some(equations) = parse_claims(claims) else { return false };
     #[cfg(target_arch = "x86_64")]
     if let Some(is_valid) = ifma::check_equations(&equations) {
+        return is_valid;
+    } else if equations.len() >= avx2::MIN_EQUATION_COUNT
+        && let Some(is_valid) = avx2::check_equations(&equations)
+    {
         return is_valid;
     }
     check_equations(&equations)
@@ -69,7 +82,7 @@ fn sum_equations(equations: &[Equation]) -> Option<EdwardsPoint> {
         let weight = Scalar::from(rand::random::<u128>());
         base_scalar -= weight * equation.response;
         scalars.extend([weight, weight * equation.challenge]);
-        points.extend([CompressedEdwardsY(equation.nonce).decompress()?, key]);
+        points.extend([CompressedEdwardsY(equation.nonce).decompress()?, *key]);
     }
     scalars.push(base_scalar);
     points.push(ED25519_BASEPOINT_POINT);
@@ -88,10 +101,15 @@ mod tests {
         SignedMessage { signer: key.public(), signature: key.sign(&message), message }
     }
 
-    /// Returns the result on which the implementations for this CPU and for any other agree.
+    /// Returns the result on which all implementations that this CPU supports agree.
     fn check_batch(claims: &[SignedMessage]) -> bool {
         let is_valid = parse_claims(claims).is_some_and(|equations| check_equations(&equations));
         assert_eq!(is_valid_batch(claims), is_valid, "{claims:?}");
+        #[cfg(target_arch = "x86_64")]
+        if let Some(result) = parse_claims(claims).and_then(|parsed| avx2::check_equations(&parsed))
+        {
+            assert_eq!(result, is_valid, "{claims:?}");
+        }
         is_valid
     }
 
@@ -158,6 +176,16 @@ mod tests {
                 claims[index].message[0] ^= 1;
                 assert!(!check_batch(&claims), "claim {index} of {len}");
             }
+        }
+    }
+
+    #[test]
+    fn invalid_claim_in_any_part_of_a_divided_batch_fails_it() {
+        let claims = Vec::from_iter((0..=u8::MAX).cycle().take(683).map(sign_claim));
+        for index in [0, 227, 228, 455, 456, 682] {
+            let mut claims = claims.clone();
+            claims[index].message.push(0);
+            assert!(!check_batch(&claims), "claim {index}");
         }
     }
 

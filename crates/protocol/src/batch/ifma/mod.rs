@@ -77,7 +77,7 @@ fn check_sum(equations: &[Equation]) -> Option<bool> {
     for (addends, scalar) in
         KEYS.get_all(&keys, |keys| decode_keys(keys))?.into_iter().zip(key_scalars)
     {
-        terms.extend(addends.into_iter().zip(split_scalar(&scalar, bias)));
+        terms.extend((*addends).into_iter().zip(split_scalar(&scalar, bias)));
     }
     let sum = sum_terms(&terms, windows);
     // The cofactor is 8.
