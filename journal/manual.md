@@ -41,6 +41,27 @@ The manual then had about 24,600 words, and the changelog 5,200, most of which a
 
 **Checked.** The operator guide's commands ran as written, from creating a network to a replacement and a rotation of the authority's key. So did those of the README and the gateway, on a devnet of 18 validators. The commands that compile something, the EVM commands and the Rust and Python examples were not run again.
 
+## A newcomer changes a rule of the ledger
+
+A reviewer who wrote none of the code, and who is a model, changed when a pending entry is dropped. It used `docs/ledger.md`, `docs/testing.md` and the crate. It had read four journal pages on changed tests, but none on the ledger's design or model. Neither change was committed. Each run had 18 tests: `blocks`, one of `correct_leaders` and two configurations of `report_model`.
+
+| Change in `decide_entries` | Result |
+|---|---|
+| Unsafe: drop an undecided entry 50 slots after its slot has settled, without denials | Both configurations failed within 2 s, one with "an expired entry has a receipt" and a trace of five blocks, and the other with "no recovery". Two existing tests of `blocks` failed too. |
+| Safe: drop a denied entry only 10 slots after its slot has settled | The model passed, which is right. But no existing test of that run failed either, since they use only slots 100 and 200, and the slot settles at 121. A new test of the boundary failed without the change and passed with it. |
+
+The rule was easy to find, and the model needed no edit. These points were confusing, and are fixed:
+
+| Confusion | Fix |
+|---|---|
+| No page said "model checker", named its module, or said that it runs the real rules. The tests' header pointed to the journal. | A table in `docs/testing.md` |
+| Nothing explained a trace, or the property behind each panic. | The header of `report_model` |
+| The model sees only the slots of its `Config`, and no test of that run had the first settled slot. | That header says so. `denied_entry_is_dropped_from_the_first_settled_slot` and a configuration with slots 120 and 121 are new, and pass. |
+| The thresholds of the rules in `transition.rs` are in `statement.rs`, and `holdings.rs` numbers its own rules from 1 too. | The header of `transition.rs`, and `docs/ledger.md` |
+| "Expire" means both "can never get a receipt" and "is past its retention". | `docs/ledger.md` names both. |
+| `decide_entries` did not say why a decided entry sometimes leaves the state. | Its comment |
+| `ledger_mutations.py` matches source text, so an edit of a rule can make it stale. | `docs/testing.md` |
+
 ## Notes that left the manual
 
 They describe the code at b8a2fb3, and are not kept up to date.

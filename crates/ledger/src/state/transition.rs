@@ -6,6 +6,9 @@
 //! 4. **Register.** A block may list any pending entry, and a new one whose slot is open and has begun.
 //! 5. **Deletion.** If more than a third state that an earlier release has deleted data of complete
 //!    slots, `complete_start` advances to the oldest slot that the block's time retains.
+//!
+//! The thresholds of rules 1, 2, 3 and 5 are in `Tally::new`, of `statement.rs`. What a validator may
+//! state is in `holdings.rs`, whose rules have their own numbers.
 
 use std::{collections::BTreeSet, ops::RangeInclusive, sync::Arc, time::Duration};
 
@@ -233,7 +236,9 @@ impl Draft<'_> {
         events.push(Event { kind, entry, height, index: events.len() as u32, time_ms, closed_end });
     }
 
-    /// Rules 1 and 2. Every entry that the parent lists is pending.
+    /// Rules 1 and 2. `claims` has the tally's result for each entry that the parent lists, all of which
+    /// are pending. A decided entry stays in the state while its slot is open. Otherwise it leaves the
+    /// state, and only its event records the decision.
     fn decide_entries(&mut self, claims: &[Claim]) {
         let (parent, settled_end) = (self.parent, self.parent.get_settled_end());
         for (decision, registration) in

@@ -84,6 +84,18 @@ fn tally_has_exact_thresholds() {
 }
 
 #[test]
+fn denied_entry_is_dropped_from_the_first_settled_slot() {
+    let fixture = Fixture::new(9, 1 << 20);
+    let (state, _) = create_pending_state(&fixture, ANCHOR_SLOT);
+    let settled_slot = state.parameters().get_settled_slot(ANCHOR_SLOT);
+    for (slot, expected) in [(settled_slot - 1, Status::Pending), (settled_slot, Status::Dropped)] {
+        let (state, entry) = create_pending_state(&fixture, slot);
+        let child = apply_groups(&state, vec![create_group(&state, Claim::Denied, 0, 0..9)]);
+        assert_eq!(child.unwrap().get_status(&entry), expected, "slot {slot}");
+    }
+}
+
+#[test]
 fn invalid_statements_are_refused() {
     let (state, _) = create_pending_state(&Fixture::new(6, 1 << 20), SETTLED_SLOT);
     let create = |indices| create_group(&state, Claim::Held, 0, indices);

@@ -1,4 +1,5 @@
-//! Tests of the ledger through its public interface. `journal/ledger-model.md` has their method.
+//! Tests of the ledger through its public interface. `report_model` is the model checker, and
+//! `docs/testing.md` says which tests a change of a rule affects.
 
 // The helpers of tests are not covered by `allow-unwrap-in-tests`.
 #![allow(clippy::unwrap_used)]

@@ -3,6 +3,19 @@
 //! Keys affect each other only through the statements that blocks include. So the search does not
 //! interleave their steps. For each chain, it keeps the *set* of states that each key can be in,
 //! given the statements of that key which the chain has used. Liars sign every receipt.
+//!
+//! | Failure | Violated property |
+//! |---|---|
+//! | `an expired entry has a receipt` | A quorum never assures an entry that is dropped, or whose slot closes before it is registered. |
+//! | `an expired entry is listed` | No block lists such an entry again. |
+//! | `too few holders` | A certified entry has a quorum of holders, including the liars. |
+//! | `no recovery` | Once the faults end, correct leaders certify a repairable entry and close its slot. |
+//!
+//! A trace has one line for each block after the first: its slot, whether it lists the entry, whether
+//! it has the record of the replacement, its statement count, and the entry's status after it.
+//!
+//! Blocks have only the slots of `Config::slots`. A rule that depends on another slot needs a
+//! `Config` with that slot and the one before it.
 
 mod key;
 mod recovery;
@@ -389,6 +402,15 @@ const EARLY_ANCHOR: Config = Config { slots: &[100, 200, TERM_START + 100], ..LA
 #[test]
 fn receipt_never_expires_with_a_third_of_liars() {
     check_config(LIARS, false);
+}
+
+#[test]
+fn receipt_never_expires_with_blocks_in_the_last_unsettled_and_first_settled_slots() {
+    let anchor_slot = LIARS.slots[0];
+    let state = Fixture::new(LIARS.validator_count, 1 << 20).create_state(0, Body::default());
+    let settled_slot = state.parameters().get_settled_slot(anchor_slot);
+    let slots = vec![anchor_slot, settled_slot - 1, settled_slot].leak();
+    check_config(Config { slots, max_block_count: 4, ..LIARS }, false);
 }
 
 #[test]
