@@ -207,8 +207,53 @@ A tester who wrote none of these changes read them, and ran none. The tester is 
 
 ## Budgets, chains and the ledger's fixes
 
-[A second reader's verdicts](bugs/review-of-budgets-and-chains-leads.md) cover the tests that those changes touched. No second reader has checked the three changes below.
+[A second reader's verdicts](bugs/review-of-budgets-and-chains-leads.md) cover the tests that those changes touched. The next section has the verdicts on the three changes below.
 
 - **`upload_reaches_the_end_of_the_chain_with_or_without_the_middle` lost its case `Lying`, which is weaker.** Other traffic moved its one seed to 2.70 transfer times, against a bound of 2.5. Seeds 1 to 10 gave 2.70, 2.34, 2.33, 2.39, 2.39, 2.58, 2.30, 2.48, 2.28 and 2.27, and with mean job times nine gave 2.6 and one 2.71. The cause was not traced, and no earlier commit was run with those seeds. A guess is that the early shards of the other two guarantors share the link with the second copy. The bound is unchanged: a passing test requires it of their median. After later changes to the traffic, the first late seed is 38, with 2.59, so the expected failure requires it of seeds 1 to 100.
 - `an_outage_gives_503_and_never_404` now waits for a 404 before the outage. On a saturated host the validators had not synced by then, and the 503 named that reason.
 - `signal_two_assurers` now waits until the process has stopped. On a saturated host a put got 200 after two of six validators had been sent SIGSTOP. The likely cause is that other threads run until one has taken the signal; that was not confirmed.
+
+## The switch's checks and the gate's seeds
+
+A reviewer who wrote none of these changes read their commits. The reviewer is a model, and ran only the expected failure of the lying middle. The review covers the changes that the section above, [the switch's checks](switch-checks.md), [the gate's seeds](gate-seeds.md) and [the review of the switch's tests](bugs/review-of-the-switch-tests-leads.md) list, and five others that it met. It is not a reading of every test that has changed since 7ca1b54f.
+
+### Weaker without a reason, at least in part
+
+| Test | What is lost | Now |
+|---|---|---|
+| The lying middle (7f4a83ba) | The median passed with four late seeds of ten, although at most two were ever measured. | **Tightened** to eight of ten, as `eight_of_ten_uploads_bypass_a_lying_middle_in_time`. Seeds 1 to 37 are in time in the development build of the release's CI. All ten would fail after about one in five changes of the traffic, and the expected failure keeps that requirement. |
+| The random check of `follow` (1c261fc9, 348726b0) | One false claim over CE 219 exempts every existing forgery. The stated reason covers only the claimed hash, and only while too few others answer. | Open. The observer would have to match each reply to its request. Correct reports are never exempt. The builder guide now states the omission. |
+| The black box's `years` (row 10) | Every validator gets `--records`, where just over a third suffice. | Open. The profile fails, so a change could not be confirmed. |
+| `full_set_of_unsure_reports_does_not_keep_a_slot_open` (row 16) | No test reaches the bound of 65,536 candidates. | Open. It needs a new test. |
+| Reports of a dropped record (row 1) | Seven tests replace the deleted ones, but not the case of two liars, and `test_fork_is_never_repaired` certifies nothing before its fork. | Open |
+
+### Weaker for a stated and valid reason
+
+| Test | What is lost | Why that is valid |
+|---|---|---|
+| P1's time lag (365adab9) | A signer may lag by the length of past outages. | The guarantees state that limit. The allowance needs more than two thirds out and slow clocks, and the product's own status can only lower it. |
+| Invariant 8's wait (e4f8c0a3) | Receipts with faulty assurers get 40 slots instead of none. | All other receipts had that bound, and no document promises less. |
+| Invariant 4 | A holder also counts once its scan finds the shard. | An interrupted append can be durable. The scan is product code, so a scan that invents a shard would pass this invariant. |
+| `follow` and receipts (86f0bc3b) | A false report may be omitted before the correct one has its event. | The old check required one hash twice. The report with the receipt is still required. |
+| `schedule_that_every_validator_has_lost_…`, `years` (61291936, 4ec3cdba) | They set `lost_predecessor`, and the first no longer starts before a takeover. | The operator guide has that step. The first case depended on a race. |
+| The three upgrade tests (efd607b1) | No upgrade in batches from e1ce96c or 6912f48 | The changelog withdraws it, so this is a loss of the product. The test of their directories gained reads of every shard, a fetch and a submission. |
+| `test_excluded_parent_import.py` (db872716) | The client of 0.3.0 | The changelog says that its `Expired` ends. The assertions on imports and audits are the same. |
+| `test_file_round_trip` (d0cc303c) | The callback's signatures may differ from the receipt's. | Any pair is valid. The reports are compared, and the CLI verifies the receipt. |
+| `liars-expiry` (4ec3cdba) | Its mocks are a quarter instead of a third. | A third that does not vote halts the ledger. It still does not reach its fault, so it shows nothing yet. Its guard fails, as it should. |
+| `subscription_from_an_expired_slot_…`, the black box's `expiry` (61291936, 4ec3cdba) | The product, and not the clock, says when retention has ended. | A halt delays that end. The simulation's invariants check `retained_start`. |
+| `follower_that_has_started_before_its_first_slot_…` (0afcfd3a, dadbd192; not listed) | The expiry may take three slots instead of one. | The ledger's running time can be behind the clock. |
+| `upgraded_successor_assures_its_shards_without_its_predecessor` (row 6) | It first waits up to two slots for signing. | A starting validator now waits for a quorum's heads. |
+
+### As strict or stricter
+
+| Test | Note |
+|---|---|
+| `sender_without_a_quorum_does_not_probe_…` (61291936) | Each reply must match one scheduled probe, or be a slot after the previous one. |
+| `an_outage_gives_503_and_never_404`, `signal_two_assurers` (11174e33) | They wait for a precondition, with a timeout. |
+| The random quota check (1c261fc9, c40de102, 348726b0), and the three tests of row 5 | A successor's limit is at most the old one. The tests now require exact counts on disk. |
+| Invariant 8's exemption (row 8) | It needs a lost shard. |
+| Row 3 | The simulation's test corrupts CE 205 until the expiry, and requires the error. The system test has no guard that a follower was paused before it printed. |
+| Rows 6, 9, 11, 13, 14, 15 and 17 (0df42a18, d4642661, 9bd7ccb4) | Each is changed as proposed. |
+| `two_slow_members_divide_the_packages` (17a6bd94) | Four seeds instead of one |
+| `check_handover_of_invalid_encoding` (e4f8c0a3; not listed) | It requires the exact set of assurers, and every stored shard. |
+| `uncertified_honest_copies_of_its_segments_root_…`, `slot_that_expires_before_its_listings_arrive_…`, `false_quorum_from_a_co_guarantor_…` (17387dbe, e4fbde51, 51cec3be; not listed) | Their faults changed so that they reach their cases. The last now bounds a guarantor's reply instead of the client's round trips. |

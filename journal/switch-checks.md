@@ -45,4 +45,4 @@ The profiles `procedures`, `turnover`, `copies` and `replacement` passed once ea
 - **The black box does not check `publish-transposed`.** Its reference refiner knows only the plain layout, so its networks do not list that program.
 - **No mock lies on CE 252.** They refuse it, and the client falls back to CE 200.
 - **A lookup under load.** `reads/test_endless_survey_stops_read.py` and the last reads of `disks` each failed once with "too few validators answered the lookup", at a load average above 130. Both leave no spare validator.
-- Nobody else has read the changed tests.
+- [A second reader](changed-tests.md#the-switchs-checks-and-the-gates-seeds) has since judged the changed tests.

@@ -201,10 +201,10 @@ fn measure_upload_with_lying_middle(seed: u64) -> f64 {
 }
 
 #[test]
-fn median_upload_bypasses_a_lying_middle_in_time() {
+fn eight_of_ten_uploads_bypass_a_lying_middle_in_time() {
     let mut ratios = Vec::from_iter((1..=10).map(measure_upload_with_lying_middle));
     ratios.sort_by(f64::total_cmp);
-    assert!(ratios[ratios.len() / 2] < MAX_RATIO_WITH_LYING_MIDDLE, "{ratios:?}");
+    assert!(ratios[7] < MAX_RATIO_WITH_LYING_MIDDLE, "{ratios:?}");
 }
 
 /// An open bug, in about one seed of 40: see `journal/changed-tests.md`.
