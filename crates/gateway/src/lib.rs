@@ -5,7 +5,7 @@
 //! | `server` | The configuration, and the start of the other parts |
 //! | `alt_da`, `nitro` | The two protocols |
 //! | `batcher` | Joins waiting puts into packages |
-//! | `publisher`, `cores`, `queue` | Has one package certified |
+//! | `publisher`, `cores`, `queue` | Submits one package and waits for its certification |
 //! | `reader`, `content_reader` | The verdict on a commitment, and its input |
 
 mod alt_da;

@@ -27,7 +27,7 @@ pub struct GatewayConfig {
     pub max_gets: usize,
     /// The time after which a put or a get fails with status 503.
     pub timeout: Duration,
-    /// The L1 time from which no commitment can stall a rollup's node.
+    /// The L1 time, since the Unix epoch, from which the strict rules of `docs/gateway.md` apply.
     pub strict_start: Option<Duration>,
     /// The L1 that gives the time of a get's inclusion block.
     pub l1_chain: Option<Chain>,

@@ -134,8 +134,9 @@ impl Endpoint {
         self.engine.lock().set_validators(validators);
     }
 
-    /// Makes the connections of the non-validator `peer` the last to be closed for new ones. That holds for
-    /// the peers of the latest calls, up to half of [`NonValidatorLimits::max_connections`](crate::NonValidatorLimits).
+    /// Makes the connections of the non-validator `peer` the last to be closed for new ones.
+    /// That holds for the peers of the latest calls, up to half of
+    /// [`NonValidatorLimits::max_connections`](crate::NonValidatorLimits).
     pub fn reserve_connection(&self, peer: PeerId) {
         self.engine.lock().reserve_connection(peer);
     }

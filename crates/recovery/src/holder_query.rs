@@ -37,6 +37,7 @@ pub(crate) struct Tally {
     pub unknown_count: usize,
 }
 
+/// One *survey*: the pages of every validator's replies to a [`SurveyRequest`].
 pub(crate) struct HolderQuery<'a> {
     recovery: &'a Recovery,
     fetch: Fetch,

@@ -7,6 +7,7 @@
 //! | `jip2`, `methods`, `follow` | JIP-2's methods, and the `coreguard_*` methods |
 //! | `backend`, `submissions` | What the methods share: the node, a client and running submissions |
 //! | `monitor` | Turns the node's events and state into metrics and the dashboard's data |
+//! | `http` | A plain HTTP server, which only the gateway and the authority use |
 //!
 //! `docs/rpc.md` and `docs/monitoring.md` are the reference.
 //!

@@ -20,7 +20,7 @@ pub struct ClockAgreement {
 struct Progress {
     /// A reading of the clock that R peers agreed with, advanced by the monotonic clock.
     agreement: Option<TokioClock>,
-    /// The latest `agreement`, also while the clock is distrusted.
+    /// The latest `agreement`, also after a failed clock check.
     last_agreement: Option<TokioClock>,
     /// Whether R peers have ever disagreed with the clock.
     has_failed_clock_check: bool,
@@ -102,7 +102,7 @@ impl ClockAgreement {
     }
 
     /// As [`Self::wait_for_confirmed_time`], but returns at `deadline` if too few peers have answered
-    /// by then to confirm or to distrust the clock.
+    /// by then for the clock check to pass or fail.
     pub async fn wait_for_clock_check(&self, deadline: Instant) {
         let is_late = timeout_at(deadline, self.wait_for_confirmed_time()).await.is_err();
         if is_late && self.has_failed_clock_check() {

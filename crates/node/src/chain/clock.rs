@@ -57,8 +57,8 @@ impl ClockChecker {
         }
     }
 
-    /// Returns once R peers agree with the clock and no more disagree. Meanwhile it is distrusted
-    /// if R peers disagree.
+    /// Returns once R peers agree with the clock and no more disagree. Meanwhile it records a failed
+    /// check if R peers disagree.
     async fn confirm_clock(&self, rng: &mut impl Rng) {
         let parameters = self.chain.parameters();
         let required_count = parameters.recovery_threshold();

@@ -1,4 +1,4 @@
-//! Work of which each peer may have one item in progress.
+//! A mutex for each peer, which limits that peer to one operation in progress.
 
 use std::time::Duration;
 

@@ -10,8 +10,8 @@ use crate::{limits::LoadMonitor, timing::MAX_TIMER_LAG};
 /// Timers that must fire on time in a row before a job leaves [`Pool::Idle`].
 const PUNCTUAL_TIMER_COUNT: u32 = 12;
 
-/// Runs the pure `job` on [`Pool::Idle`], where a single busy thread can starve it. If timers are
-/// punctual for all of `timeout`, the host can afford the job, which is then repeated on
+/// Runs the pure `job` on [`Pool::Idle`], where a single busy thread can starve it. If timers fire
+/// on time for all of `timeout`, the host can afford the job, which is then repeated on
 /// [`Pool::Background`].
 pub async fn run_when_idle<T: Send + 'static>(
     timeout: Duration,

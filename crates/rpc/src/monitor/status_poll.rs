@@ -1,5 +1,6 @@
-//! Asks the peers about their disks, clocks, queues and repair, and about the packages whose quorum is not confirmed.
-//! Only guarantors receive assurances, so a validator has no other evidence for most cores.
+//! Asks the peers about their disks, clocks, queues and repair, and about the packages whose quorum
+//! is not confirmed. Only guarantors receive assurances, so a validator has no other evidence for most
+//! cores. One such poll is a *survey*, which is unrelated to CE 225, and [`StatusPoll`] is its result.
 
 use std::{collections::BTreeMap, mem::take, sync::Arc, time::Duration};
 

@@ -2,8 +2,8 @@
 //!
 //! The worker is this executable again, or the command of [`super::set_worker_command`], which
 //! [`child`] takes over when it is loaded. Its standard input is a memory file, in which it maps the
-//! bundle and writes the exports. On its standard output it sends a [`WorkerHandshake`] and a [`Reply`], each
-//! after its length. See `journal/pvm-workers.md`.
+//! bundle and writes the exports. On its standard output it sends a [`WorkerHandshake`] and a
+//! [`Reply`], each after its length. See `journal/pvm-workers.md`.
 
 #![allow(unsafe_code, reason = "system calls that `rustix` does not wrap, and a constructor")]
 
