@@ -298,6 +298,25 @@ fn chain_leaves_a_pair_with_a_slow_member() {
 }
 
 #[test]
+fn chain_leaves_a_group_that_answers_probes_but_adds_no_second_signature() {
+    run_chain(async |cluster, mut rollup| {
+        let options = ChainOptions { fallback_cores: vec![2], ..Default::default() };
+        let mut chain = start_chain(cluster, options).await;
+        cluster.wait_for_rotation().await;
+        rollup.submit_blocks(&mut chain, 8).await;
+        let group = cluster.get_guarantors(0);
+        for (from, to) in group.into_iter().flat_map(|from| group.map(|to| (from, to))) {
+            cluster.network.set_path_delay(from, to, Duration::from_secs(3));
+        }
+        rollup.submit_blocks(&mut chain, 16).await;
+        let (receipts, latencies) = rollup.expect_chain(0..24).await;
+        check_latencies(&latencies, Duration::from_millis(1_600));
+        check_latencies(&latencies[16..], MAX_LATENCY);
+        assert_eq!(list_cores(&receipts[9..]), [2].into());
+    });
+}
+
+#[test]
 fn chain_skips_a_fallback_core_that_does_not_authorize_its_builder() {
     let config =
         ClusterConfig { epoch_count: 1, packages_per_slot: 48, ..ClusterConfig::new(1, 12) };

@@ -82,30 +82,28 @@ impl Cores {
         }
     }
 
-    /// If `core` has only a pair, so that its slower member delays every package, returns another that
-    /// can sign and is not among `excluded_cores`. One with all three members is preferred.
-    pub fn find_faster_core(
+    /// Returns a core other than `core` and `excluded_cores` whose group answered its last probe. One
+    /// with all three members is preferred.
+    pub fn find_other_core(
         &self,
         core: CoreIndex,
         excluded_cores: &BTreeSet<CoreIndex>,
     ) -> Option<CoreIndex> {
-        let (client, slot) = (&self.client, self.client.get_arrival_slot());
-        let is_pair = |core| {
-            let Some(epoch) = client.schedule.get_epoch_at(slot) else { return false };
-            let mut members = epoch.get_guarantors(core, slot).into_iter().flatten();
-            members.any(|index| {
-                client
-                    .endpoint
-                    .get_peer_state(&epoch.get_validator(index).to_peer().id)
-                    .is_unreachable
-            })
-        };
+        let slot = self.client.get_arrival_slot();
         (self.cores.iter().copied())
             .filter(|other| {
                 *other != core && !excluded_cores.contains(other) && self.can_sign(*other, slot)
             })
-            .min_by_key(|&other| is_pair(other))
-            .filter(|_| is_pair(core))
+            .min_by_key(|&other| self.is_pair(other))
+    }
+
+    /// Returns whether a member of the group of `core` is unreachable.
+    pub fn is_pair(&self, core: CoreIndex) -> bool {
+        let (client, slot) = (&self.client, self.client.get_arrival_slot());
+        let Some(epoch) = client.schedule.get_epoch_at(slot) else { return false };
+        epoch.get_guarantors(core, slot).into_iter().flatten().any(|index| {
+            client.endpoint.get_peer_state(&epoch.get_validator(index).to_peer().id).is_unreachable
+        })
     }
 
     fn can_sign(&self, core: CoreIndex, slot: Slot) -> bool {

@@ -24,7 +24,7 @@ use super::{
     cores::{Cores, Rotation},
     journal::ChainEntry,
     latency::LatencyHistory,
-    package::{Computation, Event, PackageTask, Stall},
+    package::{Computation, Event, PackageTask, Stall, StallCause},
     pipeline::{Action, Outcome, Pipeline},
 };
 use crate::{Cause, JournalEntry, SubmitError, SubmitOptions, Work};
@@ -63,7 +63,8 @@ pub(super) struct Driver {
     submissions: FuturesUnordered<BoxFuture<'static, Result<PackageEnd, Aborted>>>,
     /// At most one search for another core, with the stall that started it.
     replacements: FuturesUnordered<BoxFuture<'static, (Stall, Option<CoreIndex>)>>,
-    /// The cores that have refused a package in this rotation, or were left for being slow.
+    /// The cores that have refused a package or been slow in this rotation. If all have, the whole
+    /// network is busy, and further moves would add to its load.
     avoided_cores: BTreeSet<CoreIndex>,
     latencies: LatencyHistory,
     event_sender: mpsc::UnboundedSender<Event>,
@@ -229,8 +230,10 @@ impl Driver {
 
     /// The packages in flight stay on a slow core, so leaving it issues no duplicate.
     fn handle_latency(&mut self, core: CoreIndex, latency: Duration) {
+        // Only in a pair does one slow member delay every package.
         if self.latencies.add_latency(latency)
-            && let Some(other) = self.cores.find_faster_core(core, &self.avoided_cores)
+            && self.cores.is_pair(core)
+            && let Some(other) = self.cores.find_other_core(core, &self.avoided_cores)
         {
             tracing::info!(from = core, to = other, ?latency, "a chain leaves a slow core");
             self.avoided_cores.insert(core);
@@ -249,18 +252,23 @@ impl Driver {
     }
 
     fn handle_stall(&mut self, stall: Stall) {
+        let is_refused = stall.cause == StallCause::Refusal;
         // Other packages may be refused for lack of their parents, which another core would lack too.
         if self.get_position(stall.block_index) >= self.blocks.len()
-            || stall.is_refused && self.pipeline.find_oldest_package() != Some(stall.hash)
+            || is_refused && self.pipeline.find_oldest_package() != Some(stall.hash)
         {
             return;
         }
-        self.avoided_cores.extend(stall.is_refused.then_some(stall.core));
+        self.avoided_cores.extend((stall.cause != StallCause::Outage).then_some(stall.core));
         if stall.core != self.pipeline.core() {
             self.pipeline.handle_stall(stall.core, Some(stall.hash));
+        } else if stall.cause == StallCause::MissingCosignature {
+            if let Some(core) = self.cores.find_other_core(stall.core, &self.avoided_cores) {
+                self.replacements.clear();
+                self.leave_core(stall.core, core, Some(stall.hash));
+            }
         } else if self.replacements.is_empty() {
-            // If all cores refuse, the whole network is busy, and further moves would add to its load.
-            let avoided_cores = self.avoided_cores.iter().copied().filter(|_| stall.is_refused);
+            let avoided_cores = self.avoided_cores.iter().copied().filter(|_| is_refused);
             let search = self.cores.clone().select_replacement(stall.core, avoided_cores.collect());
             self.replacements.push(search.map(move |core| (stall, core)).boxed());
         }

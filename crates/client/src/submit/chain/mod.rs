@@ -9,11 +9,11 @@
 //! | `latency` | Notices that a core has become slow |
 //! | `journal` | Records each package before it is sent |
 //!
-//! The submitter moves to a fallback core if its group cannot sign or refuses, or has only two
-//! members and three receipts in a row take much longer than usual. It returns at a later rotation.
-//! Unless the group was only slow, a move issues the blocks in flight again. The submitter also
-//! anchors a block again if its group still refuses it two slots after its anchor. No block is sent
-//! while an ancestor is refused.
+//! The submitter moves to a fallback core if its group cannot sign, refuses, or adds no second
+//! signature to a first one, and issues the blocks in flight again there. It also moves, with new
+//! blocks only, if its group has two members and three receipts in a row take much longer than usual.
+//! It returns at a later rotation. It anchors a block again if its group still refuses it two slots
+//! after its anchor. No block is sent while an ancestor is refused.
 
 mod cores;
 mod driver;

@@ -2,6 +2,7 @@
 
 use std::{
     collections::BTreeSet,
+    convert::Infallible,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -11,7 +12,7 @@ use std::{
 
 use coreguard_coding::Exports;
 use coreguard_protocol::{
-    CoreIndex, RootIdentifier, SegmentTreeRoot, VerifiedReceipt, WorkPackageHash,
+    CoreIndex, RootIdentifier, SegmentTreeRoot, VerifiedReceipt, WorkPackageHash, messages::Stage,
 };
 use futures::{
     FutureExt,
@@ -19,7 +20,7 @@ use futures::{
 };
 use parking_lot::Mutex;
 use tokio::{
-    sync::{mpsc, watch},
+    sync::{Notify, mpsc, watch},
     time::{Instant, sleep},
 };
 
@@ -34,6 +35,9 @@ use crate::{
 
 /// The group of a guaranteed package is probed only at this age, since a receipt usually follows.
 const GUARANTEED_PROBE_DELAY: Duration = Duration::from_secs(1);
+/// After one guarantor has signed, a second has as long again, and at least this time. It covers a
+/// bundle that reaches the second through the third, across regions.
+const MIN_COSIGNATURE_TIMEOUT: Duration = Duration::from_millis(400);
 
 /// The builder's own computation of a package, which its children use too.
 pub(super) type Computation = future::Shared<BoxFuture<'static, Expected>>;
@@ -47,13 +51,23 @@ pub(super) enum Event {
     Stalled(Stall),
 }
 
-/// A package whose group is down, or refuses it. It repeats while that lasts.
+/// A package that its group does not finish. It repeats while that lasts.
 #[derive(Clone, Copy)]
 pub(super) struct Stall {
     pub block_index: u64,
     pub hash: WorkPackageHash,
     pub core: CoreIndex,
-    pub is_refused: bool,
+    pub cause: StallCause,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum StallCause {
+    /// Fewer than two members answer.
+    Outage,
+    Refusal,
+    /// One member has signed, so the package has arrived and needs no longer. The others are slow or
+    /// down, or have signed different reports.
+    MissingCosignature,
 }
 
 /// One package of a block.
@@ -99,10 +113,15 @@ impl PackageTask {
         if let Some(journal) = self.shared.journal.as_ref().filter(|_| !self.is_resumed) {
             journal.append(self.entry).await?;
         }
-        let options = self.intercept_events(options);
+        let first_signature = Arc::new(Notify::new());
+        let options = self.intercept_events(options, first_signature.clone());
         let observer = &Observer::new(&options);
         let submission = async {
-            let receipt = self.submit_package(observer).await?;
+            let receipt = tokio::select! {
+                biased;
+                result = self.submit_package(observer) => result?,
+                never = self.watch_cosignature(observer, &first_signature) => match never {},
+            };
             if receipt.is_none() {
                 // The local clock may be the cause. An equal anchor would give the same package.
                 if let Some(offset) = client.measure_clock_offset(package.core).await {
@@ -117,13 +136,20 @@ impl PackageTask {
     }
 
     /// Also passes the events that the chain needs to it.
-    fn intercept_events(&self, options: SubmitOptions) -> SubmitOptions {
+    fn intercept_events(
+        &self,
+        options: SubmitOptions,
+        first_signature: Arc<Notify>,
+    ) -> SubmitOptions {
         let (events, hash) = (self.events.clone(), self.entry.package.package_hash);
         let callback = options.on_event.clone();
         let (working, is_refused) = (Mutex::new(BTreeSet::new()), AtomicBool::new(false));
         let on_event = move |event: SubmitEvent<'_>| {
             let _ = match &event.kind {
-                EventKind::Progress(_) => {
+                EventKind::Progress(progress) => {
+                    if progress.stage == Stage::Signed {
+                        first_signature.notify_one();
+                    }
                     working.lock().insert(event.validator);
                     is_refused.store(false, Relaxed);
                     events.send(Event::Admitted(hash))
@@ -193,13 +219,39 @@ impl PackageTask {
             if is_stale && can_sign {
                 return;
             }
-            if is_refused || !can_sign {
-                let ChainEntry { block_index, package, .. } = self.entry;
-                let stall =
-                    Stall { block_index, hash: package.package_hash, core, is_refused: can_sign };
-                let _ = self.events.send(Event::Stalled(stall));
+            if !can_sign {
+                self.report_stall(StallCause::Outage);
+            } else if is_refused {
+                self.report_stall(StallCause::Refusal);
             }
         }
+    }
+
+    /// Reports stalls while a guarantee is overdue after the `first_signature`.
+    async fn watch_cosignature(
+        &self,
+        observer: &Observer<'_>,
+        first_signature: &Notify,
+    ) -> Infallible {
+        let start_time = Instant::now();
+        first_signature.notified().await;
+        sleep(start_time.elapsed().max(MIN_COSIGNATURE_TIMEOUT)).await;
+        while observer.get_guarantee().is_none() {
+            // If the builder's link is the limit, a second upload would slow the first.
+            if observer.get_phase(self.package.core) != Some(Phase::Uploading)
+                && !*self.is_paused.borrow()
+            {
+                self.report_stall(StallCause::MissingCosignature);
+            }
+            sleep(PROBE_INTERVAL / 4).await;
+        }
+        future::pending().await
+    }
+
+    fn report_stall(&self, cause: StallCause) {
+        let ChainEntry { block_index, package, .. } = self.entry;
+        let stall = Stall { block_index, hash: package.package_hash, core: package.core, cause };
+        let _ = self.events.send(Event::Stalled(stall));
     }
 }
 
