@@ -83,3 +83,20 @@ The one miss is the timeout that finds a killed lead, which takes up to 2 s in v
 | 3 | 0.995, 1 | 0.949, 0.997 | 3 |
 
 Neither scenario was profiled. `cadence-sample.toml` has not run.
+
+## A group that answers, and does not sign
+Two variants of `cadence.toml` looked for faults that no scenario had: 36 validators, slots of 2 s, six chains of 500 ms blocks, and each kind of fault on a fifth of the validators in turn. Ten of twelve kinds left at least 99% of the blocks on time. In the other two the group still answered every probe, so the chain never used its fallback cores. Two rollups on 256 machines waited 5 s in the same state after the crash.
+
+| Option | Verdict |
+|---|---|
+| Leave after a multiple of the usual latency | Not built. One heavy block would then be computed on every fallback core. |
+| Prefer groups of three from the start | Not built. With a fifth down, half of the groups would carry all rollups. |
+| **Leave when one member has signed, and no guarantee follows in as long again, or 400 ms** | Chosen. The first signature shows that the upload and the refine are not the cause. |
+
+A chain leaves each core at most once per rotation, so an overload of the whole network adds few duplicates. A liar that claims an early signature costs one move. Single submissions do not have this rule, because nothing bounds their duplicates.
+
+| One run each, on a saturated host | On time before; p99, ms | After |
+|---|---|---|
+| `slow_refine`, ten times | 89.4%; 3,984 | 100%; 804 |
+| `wrong_report` | 85.2%; 9,858 | 98.6%; 1,000 |
+| In virtual time, with 3 s between the members: the slowest block | 22.6 s | Below 1.6 s |
