@@ -95,7 +95,8 @@ pub(crate) fn compute_roots(trees: &[&[u8]], leaf_len: usize) -> Vec<Hash> {
     if leaf_count == 0 {
         return vec![ZERO_HASH; trees.len()];
     }
-    if trees.len() * leaf_count < 2 * MIN_SUBTREE_COUNT {
+    // The narrow levels of three or more trees share the lanes.
+    if trees.len() < 3 && trees.len() * leaf_count < 2 * MIN_SUBTREE_COUNT {
         return trees.iter().map(|tree| Tree::new(tree, leaf_len).root()).collect();
     }
     // Each subtree keeps two or more leaves, so that its root is a digest.

@@ -83,9 +83,7 @@ impl CoreBudget {
 
     /// Returns the charged length of the package of `report`.
     pub fn measure_report(self, report: &WorkReport) -> usize {
-        let spec = &report.package_spec;
-        let data_len = spec.len as usize + usize::from(spec.exports_count) * SEGMENT_LEN;
-        self.get_charged_len(data_len, report.encoded_size())
+        self.get_charged_len(get_data_len(report), report.encoded_size())
     }
 
     /// Returns the cost of a package whose charged length is `charged_len`.
@@ -106,6 +104,12 @@ impl CoreBudget {
     }
 }
 
+/// Returns the bytes of the bundle and the exports of `report`.
+fn get_data_len(report: &WorkReport) -> usize {
+    let spec = &report.package_spec;
+    spec.len as usize + usize::from(spec.exports_count) * SEGMENT_LEN
+}
+
 fn get_charged_len(recovery_threshold: usize, data_len: usize, report_len: usize) -> usize {
     data_len + recovery_threshold * (report_len + RECORD_OVERHEAD_LEN)
 }
@@ -119,7 +123,9 @@ impl VerifiedGuarantee {
     /// Returns its part of its group's quota, or `None` while the epoch of its slot is unknown.
     pub fn get_cost(&self, chain: &impl ChainView) -> Option<Cost> {
         let budget = CoreBudget::find(chain, self.slot())?;
-        Some(budget.get_cost(budget.measure_report(self.report())))
+        let charged_len =
+            budget.get_charged_len(get_data_len(self.report()), self.get_report_len());
+        Some(budget.get_cost(charged_len))
     }
 }
 

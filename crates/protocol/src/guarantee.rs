@@ -3,14 +3,14 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use coreguard_coding::Commitment;
+use coreguard_coding::{Commitment, hash_many};
 use jam_std_common::{GUARANTEE_MIN_SIGNATURES, ed25519::Message, max_bundle_size};
 use jam_types::RefineLoad;
 
 use crate::{
     ChainView, CoreIndex, EpochIndex, ErasureRoot, Parameters, Reason, Refusal, ReportGuarantee,
     SegmentTreeRoot, SignedMessage, Slot, ValIndex, WorkPackageHash, WorkReport, WorkReportHash,
-    codec::{self, DecodeError},
+    codec::{self, DecodeError, Encode},
     verify_signatures,
 };
 
@@ -74,8 +74,30 @@ pub fn is_within_limits(report: &WorkReport) -> bool {
 /// A guarantee whose signers were current and whose signatures are valid. Cloning is cheap.
 #[derive(Clone, Debug)]
 pub struct VerifiedGuarantee {
-    guarantee: Arc<ReportGuarantee>,
+    encoded: Arc<EncodedGuarantee>,
     report_hash: WorkReportHash,
+}
+
+/// Each assurer hashes, measures and stores the encoding, so it is made only once.
+#[derive(Debug)]
+struct EncodedGuarantee {
+    guarantee: ReportGuarantee,
+    bytes: Bytes,
+    /// The report is the start of `bytes`.
+    report_len: usize,
+}
+
+impl EncodedGuarantee {
+    fn new(guarantee: ReportGuarantee) -> Self {
+        /// Holds the guarantee of one work item with a short output.
+        const INITIAL_CAPACITY: usize = 640;
+        let ReportGuarantee { report, slot, signatures } = &guarantee;
+        let mut bytes = Vec::with_capacity(INITIAL_CAPACITY);
+        report.encode_to(&mut bytes);
+        let report_len = bytes.len();
+        (slot, signatures).encode_to(&mut bytes);
+        Self { guarantee, bytes: bytes.into(), report_len }
+    }
 }
 
 impl VerifiedGuarantee {
@@ -93,9 +115,8 @@ impl VerifiedGuarantee {
         guarantees: impl IntoIterator<Item = ReportGuarantee>,
     ) -> Vec<Result<Self, GuaranteeError>> {
         let mut claims = Vec::new();
-        let candidates: Vec<Result<_, GuaranteeError>> = (guarantees.into_iter())
-            .map(|guarantee| {
-                let candidate = Self::assume_verified(guarantee);
+        let candidates: Vec<Result<_, GuaranteeError>> = Self::assume_all_verified(guarantees)
+            .map(|candidate| {
                 let start = claims.len();
                 claims.extend(candidate.get_claims(chain)?);
                 Ok((candidate, start..claims.len()))
@@ -114,16 +135,24 @@ impl VerifiedGuarantee {
 
     /// Decodes a guarantee that was verified before it was written to checksummed local storage.
     pub fn decode_trusted(bytes: &[u8]) -> Result<Self, DecodeError> {
-        codec::decode(bytes).map(Self::assume_verified)
+        let mut guarantees = Self::assume_all_verified([codec::decode(bytes)?]);
+        Ok(guarantees.next().expect("there is one result per guarantee"))
     }
 
-    fn assume_verified(guarantee: ReportGuarantee) -> Self {
-        Self { report_hash: guarantee.report.hash(), guarantee: Arc::new(guarantee) }
+    /// The reports share the SIMD lanes of the hash function.
+    fn assume_all_verified(
+        guarantees: impl IntoIterator<Item = ReportGuarantee>,
+    ) -> impl Iterator<Item = Self> {
+        let all = Vec::from_iter(guarantees.into_iter().map(EncodedGuarantee::new).map(Arc::new));
+        let reports = all.iter().map(|encoded| &encoded.bytes[..encoded.report_len]);
+        let hashes = hash_many(&Vec::from_iter(reports));
+        (all.into_iter().zip(hashes))
+            .map(|(encoded, hash)| Self { encoded, report_hash: hash.into() })
     }
 
     /// Checks everything except the signatures, and returns those.
     fn get_claims(&self, chain: &dyn ChainView) -> Result<Vec<SignedMessage>, GuaranteeError> {
-        let ReportGuarantee { report, slot, signatures } = &*self.guarantee;
+        let ReportGuarantee { report, slot, signatures } = self.guarantee();
         let (parameters, spec, slot) = (chain.parameters(), &report.package_spec, *slot);
         let (core, anchor_slot) = (self.core(), self.anchor_slot());
         if report.context.anchor.0 != chain.network().id() {
@@ -162,17 +191,22 @@ impl VerifiedGuarantee {
 
     /// Returns the guarantee as JAM defines it.
     pub fn guarantee(&self) -> &ReportGuarantee {
-        &self.guarantee
+        &self.encoded.guarantee
     }
 
     /// Returns the report.
     pub fn report(&self) -> &WorkReport {
-        &self.guarantee.report
+        &self.guarantee().report
     }
 
     /// Returns the guarantee's wire encoding.
     pub fn encode(&self) -> Bytes {
-        codec::encode(self.guarantee())
+        self.encoded.bytes.clone()
+    }
+
+    /// Returns the length of the report's encoding.
+    pub(crate) fn get_report_len(&self) -> usize {
+        self.encoded.report_len
     }
 
     /// Returns the hash that the guarantors signed.
@@ -226,7 +260,7 @@ impl VerifiedGuarantee {
 
     /// Returns a slot in which the signers were the core's guarantors.
     pub fn slot(&self) -> Slot {
-        self.guarantee.slot
+        self.guarantee().slot
     }
 
     /// Returns the slot from which the signing window and retention are counted.
@@ -236,7 +270,7 @@ impl VerifiedGuarantee {
 
     /// Iterates over the signers' validator indices.
     pub fn signers(&self) -> impl Iterator<Item = ValIndex> {
-        self.guarantee.signatures.iter().map(|entry| entry.val_index)
+        self.guarantee().signatures.iter().map(|entry| entry.val_index)
     }
 
     /// Returns whether retention has ended by `slot`.

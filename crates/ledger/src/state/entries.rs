@@ -5,12 +5,13 @@ use std::{
     ops::RangeBounds,
 };
 
+use aws_lc_rs::cipher::{AES_256, EncryptingKey, EncryptionContext, UnboundCipherKey};
 use coreguard_protocol::{
     CoreIndex, Hash,
     codec::{Decode, Encode},
 };
 
-use crate::{Entry, Height};
+use crate::{Entry, Height, tree::hash_value};
 
 /// A pending entry waits 1, 2, 4 and so on blocks between listings, up to two to this power. An entry
 /// that only some voters hold makes their statements differ, which costs every voter CPU time.
@@ -34,6 +35,9 @@ pub type Changes = BTreeMap<Entry, Option<Registration>>;
 
 /// LtHash16 of Lewi, Kim, Maykov and Weis: the lane-wise sum of a long hash of each member. A block
 /// updates it in the time of its changes, whatever the size of the set.
+///
+/// The long hash is the key stream of AES-256-CTR under the member's SHA-256 hash, as Bitcoin's MuHash
+/// uses that of ChaCha20. BLAKE3's extended output takes three times as long without AVX-512.
 #[derive(Clone, Debug)]
 pub struct SetHash(Box<[u16; Self::LANE_COUNT]>);
 
@@ -42,14 +46,17 @@ impl SetHash {
 
     fn update(&mut self, member: &impl Encode, combine: impl Fn(u16, u16) -> u16) {
         let mut bytes = [0; 2 * Self::LANE_COUNT];
-        blake3::Hasher::new().update(&member.encode()).finalize_xof().fill(&mut bytes);
+        let counter = EncryptionContext::Iv128([0; 16].into());
+        (UnboundCipherKey::new(&AES_256, &hash_value(member)).and_then(EncryptingKey::ctr))
+            .and_then(|key| key.less_safe_encrypt(&mut bytes, counter))
+            .expect("the key and the counter have the lengths of AES-256");
         for (lane, &bytes) in self.0.iter_mut().zip(bytes.as_chunks().0) {
             *lane = combine(*lane, u16::from_le_bytes(bytes));
         }
     }
 
     pub fn compute_digest(&self) -> Hash {
-        blake3::hash(self.0.map(u16::to_le_bytes).as_flattened()).into()
+        hash_value(&*self.0)
     }
 }
 

@@ -1,6 +1,6 @@
 //! The checks that guarantees and shards pass before ingest stores them.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use coreguard_coding::{HashedBundleShard, Shard, ShardClaim, run_with_threads, verify_shards};
 use coreguard_protocol::{MAX_CLOCK_SKEW, Reason, ReportGuarantee, VerifiedGuarantee};
@@ -74,17 +74,19 @@ impl Verifier {
                 (guarantee, (origin, shard, hashed))
             })
             .unzip();
-        let admitted: Vec<Result<_, RequestError>> =
-            (self.verify_guarantees(guarantees).zip(others))
-                .map(|(guarantee, (origin, shard, hashed))| {
-                    let guarantee = guarantee?;
-                    self.admit(origin, &guarantee)?;
-                    let Some(shard) = shard else { return Ok((guarantee, None)) };
-                    let own_index = own_index.ok_or(Reason::NotAssigned)?;
-                    let index = parameters.get_shard_index(guarantee.core(), own_index);
-                    Ok((guarantee, Some((index, shard, hashed))))
-                })
-                .collect();
+        let guarantees = self.verify_guarantees(guarantees);
+        let (time, is_time_agreed) =
+            (self.chain.now(), self.chain.agreement.get_agreed_time().is_some());
+        let admitted: Vec<Result<_, RequestError>> = (guarantees.zip(others))
+            .map(|(guarantee, (origin, shard, hashed))| {
+                let guarantee = guarantee?;
+                self.admit(origin, &guarantee, time, is_time_agreed)?;
+                let Some(shard) = shard else { return Ok((guarantee, None)) };
+                let own_index = own_index.ok_or(Reason::NotAssigned)?;
+                let index = parameters.get_shard_index(guarantee.core(), own_index);
+                Ok((guarantee, Some((index, shard, hashed))))
+            })
+            .collect();
 
         let claims = admitted.iter().flatten().filter_map(|(guarantee, shard)| {
             let (index, shard, hashed) = shard.as_ref()?;
@@ -126,8 +128,14 @@ impl Verifier {
         })
     }
 
-    fn admit(&self, origin: Origin, guarantee: &VerifiedGuarantee) -> Result<(), RequestError> {
-        let (parameters, time) = (self.chain.parameters(), self.chain.now());
+    fn admit(
+        &self,
+        origin: Origin,
+        guarantee: &VerifiedGuarantee,
+        time: Duration,
+        is_time_agreed: bool,
+    ) -> Result<(), RequestError> {
+        let parameters = self.chain.parameters();
         if origin == Origin::Admitted {
             // A certified report is needed until it is deleted, so the local clock must not decide this.
             let is_deletable = guarantee.anchor_slot() < self.chain.get_retained_start();
@@ -142,7 +150,9 @@ impl Verifier {
             return Err(Reason::FutureAnchor.into());
         }
         // By a clock that is far behind, any old window is still open.
-        self.chain.agreement.get_agreed_time().ok_or(Reason::Syncing)?;
+        if !is_time_agreed {
+            return Err(Reason::Syncing.into());
+        }
         let earliest_slot = parameters.get_slot(time.saturating_sub(2 * MAX_CLOCK_SKEW));
         if earliest_slot >= guarantee.get_distribution_end(parameters) {
             return Err(Reason::StaleAnchor.into());

@@ -113,6 +113,17 @@ impl Column {
         let high = _mm256_fmadd_pd(left, right, self.high);
         let error = _mm256_fmadd_pd(left, right, _mm256_sub_pd(self.high, high));
         *self = Self { high, low: _mm256_add_pd(self.low, error) };
+        // The compiler would otherwise compute all high parts first and spill them, which takes 30% longer.
+        #[allow(unsafe_code, reason = "a barrier for the instruction scheduler")]
+        // SAFETY: the template has no instruction.
+        unsafe {
+            std::arch::asm!(
+                "/* {} {} */",
+                inout(ymm_reg) self.high,
+                inout(ymm_reg) self.low,
+                options(nomem, nostack, preserves_flags),
+            );
+        }
     }
 }
 
@@ -190,13 +201,13 @@ impl Field {
     pub fn multiply(&self, other: &Self) -> Self {
         let wrapped = other.wrap();
         let mut columns = [Column::new(0); LIMB_COUNT];
-        for_each_limb!(index => {
-            columns[index] = Column::new(index);
-            for_each_limb!(i => {
-                let right = if i <= index { other } else { &wrapped };
-                columns[index].add_product(self.0[i], right.0[(LIMB_COUNT + index - i) % LIMB_COUNT]);
-            });
-        });
+        for_each_limb!(index => columns[index] = Column::new(index));
+        // Three columns at a time hide each other's latency, and fit the registers.
+        for_each_limb!(first in [0 3] => for_each_limb!(i => for_each_limb!(offset in [0 1 2] => {
+            let index = first + offset;
+            let right = if i <= index { other } else { &wrapped };
+            columns[index].add_product(self.0[i], right.0[(LIMB_COUNT + index - i) % LIMB_COUNT]);
+        })));
         Self::from_columns(&columns)
     }
 
