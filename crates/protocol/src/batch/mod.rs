@@ -50,10 +50,8 @@ impl Equation {
 pub fn is_valid_batch(claims: &[SignedMessage]) -> bool {
     let Some(equations) = parse_claims(claims) else { return false };
     #[cfg(target_arch = "x86_64")]
-    if let Some(is_valid) = ifma::check_equations(&equations) {
-        return is_valid;
-    } else if equations.len() >= avx2::MIN_EQUATION_COUNT
-        && let Some(is_valid) = avx2::check_equations(&equations)
+    if let Some(is_valid) =
+        ifma::check_equations(&equations).or_else(|| avx2::check_equations(&equations))
     {
         return is_valid;
     }

@@ -19,6 +19,9 @@ const WRAP_FACTOR: f64 = 19.0 * get_power_of_two(-255);
 /// One integer.
 pub type Limbs = [f64; LIMB_COUNT];
 
+/// The coefficients of [`Field::combine_lanes`].
+pub type LaneMatrix = [[i8; LANE_COUNT]; LANE_COUNT];
+
 pub const ZERO: Limbs = [0.0; LIMB_COUNT];
 pub const ONE: Limbs = create_limbs([1, 0, 0, 0, 0, 0]);
 
@@ -153,11 +156,15 @@ impl Field {
         Self(limbs)
     }
 
+    #[inline]
+    #[target_feature(enable = "avx2,fma")]
     #[allow(unsafe_code, reason = "no safe intrinsic stores a vector")]
     pub fn to_lanes(self) -> [Limbs; LANE_COUNT] {
         // SAFETY: both types are plain doubles of the same total size.
         let limbs: [[f64; LANE_COUNT]; LIMB_COUNT] = unsafe { std::mem::transmute(self.0) };
-        std::array::from_fn(|lane| limbs.map(|lanes| lanes[lane]))
+        let mut lanes = [ZERO; LANE_COUNT];
+        for_each_limb!(lane in [0 1 2 3] => for_each_limb!(index => lanes[lane][index] = limbs[index][lane]));
+        lanes
     }
 
     /// Takes the lanes in which the sign bit of `mask` is set from `other`.
@@ -175,11 +182,41 @@ impl Field {
         map_limbs!(index => _mm256_xor_pd(self.0[index], signs))
     }
 
-    /// Reorders the lanes as `vpermpd` does.
+    /// Sets lane `i` to the sum of each lane `j` times `matrix[i][j]`.
     #[inline]
     #[target_feature(enable = "avx2,fma")]
-    pub fn permute_lanes<const SOURCES: i32>(&self) -> Self {
-        map_limbs!(index => _mm256_permute4x64_pd::<SOURCES>(self.0[index]))
+    pub fn combine_lanes(&self, [a, b, c, d]: LaneMatrix) -> Self {
+        let get_column =
+            |j: usize| _mm256_setr_pd(a[j].into(), b[j].into(), c[j].into(), d[j].into());
+        map_limbs!(index => {
+            let limb = self.0[index];
+            let (low, high) =
+                (_mm256_permute2f128_pd::<0x00>(limb, limb), _mm256_permute2f128_pd::<0x11>(limb, limb));
+            let sum = _mm256_mul_pd(_mm256_unpacklo_pd(low, low), get_column(0));
+            let sum = _mm256_fmadd_pd(_mm256_unpackhi_pd(low, low), get_column(1), sum);
+            let sum = _mm256_fmadd_pd(_mm256_unpacklo_pd(high, high), get_column(2), sum);
+            _mm256_fmadd_pd(_mm256_unpackhi_pd(high, high), get_column(3), sum)
+        })
+    }
+
+    /// Moves lane `j` of value `i` to lane `i` of value `j`.
+    #[inline]
+    #[target_feature(enable = "avx2,fma")]
+    pub fn transpose([a, b, c, d]: [&Self; LANE_COUNT]) -> [Self; LANE_COUNT] {
+        let even = [
+            map_limbs!(i => _mm256_unpacklo_pd(a.0[i], b.0[i])),
+            map_limbs!(i => _mm256_unpacklo_pd(c.0[i], d.0[i])),
+        ];
+        let odd = [
+            map_limbs!(i => _mm256_unpackhi_pd(a.0[i], b.0[i])),
+            map_limbs!(i => _mm256_unpackhi_pd(c.0[i], d.0[i])),
+        ];
+        [
+            map_limbs!(i => _mm256_permute2f128_pd::<0x20>(even[0].0[i], even[1].0[i])),
+            map_limbs!(i => _mm256_permute2f128_pd::<0x20>(odd[0].0[i], odd[1].0[i])),
+            map_limbs!(i => _mm256_permute2f128_pd::<0x31>(even[0].0[i], even[1].0[i])),
+            map_limbs!(i => _mm256_permute2f128_pd::<0x31>(odd[0].0[i], odd[1].0[i])),
+        ]
     }
 
     #[inline]

@@ -1,14 +1,15 @@
-//! The batch equation in four lanes of AVX2 with FMA, which is twice as fast as `curve25519-dalek`. See
+//! The batch equation in four lanes of AVX2 with FMA, which is over twice as fast as `curve25519-dalek`. See
 //! `journal/package-cost.md`.
 //!
-//! Four nonces are decompressed at once. The sum uses Straus's method, and the lanes divide the
-//! additions of each bit position. A key is cached with its odd multiples. A nonce needs no multiples,
-//! because its weight is sparse.
+//! Four nonces are decompressed at once. A key is cached with its odd multiples. A nonce needs no
+//! multiples, because its weight is sparse.
 
 mod base;
 mod digits;
 mod field;
 mod point;
+mod single_point;
+mod sum;
 
 use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
 
@@ -16,15 +17,13 @@ use curve25519_dalek::{Scalar, constants::ED25519_BASEPOINT_COMPRESSED};
 
 use self::{
     digits::{
-        Digit, KEY_DIGIT_WIDTH, POSITION_COUNT, WEIGHT_DIGIT_COUNT, draw_weight, evaluate_weight,
+        KEY_DIGIT_WIDTH, POSITION_COUNT, WEIGHT_DIGIT_COUNT, draw_weight, evaluate_weight,
         iterate_key_digits,
     },
-    point::{Addend, Addends, Points},
+    point::{Addend, Points},
+    sum::Sum,
 };
 use super::{Equation, key_cache::KeyCache};
-
-/// Each lane repeats a sum's 254 doublings, so `curve25519-dalek` is faster for fewer equations.
-pub const MIN_EQUATION_COUNT: usize = 6;
 
 const LANE_COUNT: usize = 4;
 const MULTIPLE_COUNT: usize = 1 << (KEY_DIGIT_WIDTH - 2);
@@ -78,8 +77,8 @@ fn check_sum(equations: &[Equation]) -> Option<bool> {
         let encodings = Vec::from_iter(group.iter().map(|equation| equation.nonce));
         nonces.extend(Points::decompress(&encodings)?.to_addends().split_lanes());
     }
-    let (mut sum, mut base_scalar) = (Sum::new(keys.len()), Scalar::ZERO);
-    let mut rng = rand::rng();
+    let mut sum = Sum::new(keys.len() * (MULTIPLE_COUNT + 1), keys.len() * MAX_TERMS_PER_EQUATION);
+    let (mut rng, mut base_scalar) = (rand::rng(), Scalar::ZERO);
     for ((equation, nonce), multiples) in equations.iter().zip(&nonces).zip(&keys) {
         // A key was last used a slot ago.
         for offset in (0..size_of::<Multiples>()).step_by(64) {
@@ -119,61 +118,4 @@ fn decode_odd_multiples<const COUNT: usize>(
         decoded.extend((0..group.len()).map(|lane| lanes.map(|addends| addends[lane])));
     }
     Some(decoded)
-}
-
-/// A sum of signed points times powers of two. The terms of each power are a linked list.
-struct Sum<'a> {
-    addends: Vec<&'a Addend>,
-    /// Term zero is the identity, and ends each list by linking to itself.
-    terms: Vec<Term>,
-    heads: [u16; POSITION_COUNT],
-}
-
-#[derive(Clone, Copy, Default)]
-struct Term {
-    /// An index of [`Sum::addends`], or its negative to subtract that point.
-    signed_index: i16,
-    next: u16,
-}
-
-impl<'a> Sum<'a> {
-    fn new(key_count: usize) -> Self {
-        let mut addends = Vec::with_capacity(key_count * (MULTIPLE_COUNT + 1));
-        let mut terms = Vec::with_capacity(key_count * MAX_TERMS_PER_EQUATION);
-        addends.push(&Addend::IDENTITY);
-        terms.push(Term::default());
-        Self { addends, terms, heads: [0; POSITION_COUNT] }
-    }
-
-    /// Adds the point that has the odd `multiples`, times the sum of `digits`.
-    fn add_product(&mut self, multiples: &'a [Addend], digits: impl Iterator<Item = Digit>) {
-        let start = self.addends.len() as i32;
-        self.addends.extend(multiples);
-        for Digit { position, value } in digits {
-            let signed_index = ((start + value.abs() / 2) * value.signum()) as i16;
-            let next = std::mem::replace(&mut self.heads[position], self.terms.len() as u16);
-            self.terms.push(Term { signed_index, next });
-        }
-    }
-
-    /// Returns the sum in each lane.
-    #[target_feature(enable = "avx2,fma")]
-    fn evaluate(&self) -> Points {
-        let mut total = Points::create_identity();
-        for &(mut index) in self.heads.iter().rev() {
-            total.double();
-            while index != 0 {
-                let mut addends = [&Addend::IDENTITY; LANE_COUNT];
-                let mut is_negative = [false; LANE_COUNT];
-                for lane in 0..LANE_COUNT {
-                    let Term { signed_index, next } = self.terms[usize::from(index)];
-                    addends[lane] = self.addends[usize::from(signed_index.unsigned_abs())];
-                    (is_negative[lane], index) = (signed_index < 0, next);
-                }
-                total.add_normalized(&Addends::load(addends, is_negative));
-            }
-        }
-        total.sum_lanes();
-        total
-    }
 }

@@ -8,6 +8,7 @@ use std::arch::x86_64::*;
 use super::{
     LANE_COUNT,
     field::{Field, Limbs, ONE, ZERO, create_limbs, create_mask, decode_limbs, encode_limbs},
+    single_point::SingleAddend,
 };
 
 const D: Limbs = create_limbs([
@@ -25,6 +26,14 @@ const TWICE_D: Limbs = create_limbs([
     1043391041840,
     -3325664352,
     1237870109367,
+]);
+const INVERSE_OF_D: Limbs = create_limbs([
+    2709281962070,
+    -916878738402,
+    390551880212,
+    1188862480230,
+    -2802184436344,
+    -2179629412185,
 ]);
 const ROOT_OF_MINUS_ONE: Limbs = create_limbs([
     3467281080496,
@@ -61,7 +70,8 @@ impl Addends {
     #[target_feature(enable = "avx2,fma")]
     pub fn load([a, b, c, d]: [&Addend; LANE_COUNT], is_negative: [bool; LANE_COUNT]) -> Self {
         // Negating `x` swaps the sum and the difference.
-        let [e, f, g, h] = is_negative.map(usize::from);
+        let get_index = |lane: usize| usize::from(is_negative[lane]);
+        let [e, f, g, h] = [get_index(0), get_index(1), get_index(2), get_index(3)];
         Self([
             Field::from_lanes([&a.0[e], &b.0[f], &c.0[g], &d.0[h]]),
             Field::from_lanes([&a.0[e ^ 1], &b.0[f ^ 1], &c.0[g ^ 1], &d.0[h ^ 1]]),
@@ -71,9 +81,15 @@ impl Addends {
     }
 
     /// `z` must be one.
+    #[target_feature(enable = "avx2,fma")]
     pub fn split_lanes(&self) -> [Addend; LANE_COUNT] {
-        let [sums, differences, scaled_ts] = self.0.map(Field::to_lanes);
-        std::array::from_fn(|lane| Addend([sums[lane], differences[lane], scaled_ts[lane]]))
+        let mut addends = [Addend::IDENTITY; LANE_COUNT];
+        for (index, value) in self.0.iter().enumerate() {
+            for (addend, limbs) in addends.iter_mut().zip(&value.to_lanes()) {
+                addend.0[index] = *limbs;
+            }
+        }
+        addends
     }
 }
 
@@ -82,6 +98,18 @@ impl Points {
     pub fn create_identity() -> Self {
         let (zero, one) = (Field::broadcast(&ZERO), Field::broadcast(&ONE));
         Self { x: zero, y: one, z: one, t: zero }
+    }
+
+    /// The `z` of `addends` must be one, and that of the result is two.
+    #[target_feature(enable = "avx2,fma")]
+    pub fn from_addends(Addends([sum, difference, scaled_t]): &Addends) -> Self {
+        let one = Field::broadcast(&ONE);
+        Self {
+            x: sum.subtract(difference).reduce(),
+            y: sum.add(difference).reduce(),
+            z: one.add(&one),
+            t: scaled_t.multiply(&Field::broadcast(&INVERSE_OF_D)),
+        }
     }
 
     /// Decodes up to four points, unless one is not on the curve. As ZIP 215 requires, `y` may
@@ -134,7 +162,7 @@ impl Points {
     }
 
     #[target_feature(enable = "avx2,fma")]
-    pub fn to_addends(self) -> Addends {
+    pub fn to_addends(&self) -> Addends {
         let scaled_t = self.t.multiply(&Field::broadcast(&TWICE_D));
         Addends([self.y.add(&self.x), self.y.subtract(&self.x), scaled_t])
     }
@@ -176,24 +204,11 @@ impl Points {
         self.t = e.multiply(h);
     }
 
-    /// Sets each lane to the sum of all lanes.
     #[target_feature(enable = "avx2,fma")]
-    pub fn sum_lanes(&mut self) {
-        self.add(&self.permute_lanes::<0b10_11_00_01>());
-        self.add(&self.permute_lanes::<0b01_00_11_10>());
-    }
-
-    #[target_feature(enable = "avx2,fma")]
-    fn permute_lanes<const SOURCES: i32>(&self) -> Self {
-        let [x, y, z, t] =
-            [&self.x, &self.y, &self.z, &self.t].map(|value| value.permute_lanes::<SOURCES>());
-        Self { x, y, z, t }
-    }
-
-    /// Returns whether all lanes are the identity.
-    #[target_feature(enable = "avx2,fma")]
-    pub fn is_identity(&self) -> bool {
-        is_full(self.x.find_zero_lanes()) && is_full(self.y.subtract(&self.z).find_zero_lanes())
+    pub fn split_lanes(&self) -> [SingleAddend; LANE_COUNT] {
+        let Addends([sum, difference, scaled_t]) = self.to_addends();
+        let [a, b, c, d] = Field::transpose([&difference, &sum, &self.z.add(&self.z), &scaled_t]);
+        [SingleAddend(a), SingleAddend(b), SingleAddend(c), SingleAddend(d)]
     }
 }
 
