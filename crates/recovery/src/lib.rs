@@ -22,6 +22,7 @@ mod lookup;
 mod package;
 mod peers;
 mod record_finality;
+mod record_pages;
 mod record_search;
 mod recovery;
 mod resolver;

@@ -48,7 +48,7 @@ pub struct VerifiedHead {
     /// retired authority key alone could have appointed them.
     pub has_known_signers: bool,
     /// The hashes of the final records from the requested epoch on.
-    record_hashes: BTreeSet<Hash>,
+    pub(crate) record_hashes: BTreeSet<Hash>,
 }
 
 impl ScheduleFetcher {
@@ -129,7 +129,11 @@ impl ScheduleFetcher {
     }
 }
 
-fn copy_with_page(schedule: &Schedule, request: &ScheduleRequest, page: &[u8]) -> Arc<Schedule> {
+pub(crate) fn copy_with_page(
+    schedule: &Schedule,
+    request: &ScheduleRequest,
+    page: &[u8],
+) -> Arc<Schedule> {
     let copy = schedule.clone();
     // An invalid page counts as an empty one, which its sender could send as well.
     let _ = copy.insert_page(request, page);
@@ -189,6 +193,7 @@ impl Recovery {
         let is_inserted = match &unproven.head {
             Some(head) if head.has_known_signers => {
                 fetcher.insert_records(&unproven.page, Some(head)).await;
+                self.insert_following_pages(fetcher, &unproven.page, head, &[]).await;
                 true
             }
             Some(_) => false,
@@ -215,10 +220,12 @@ impl Recovery {
     pub(crate) async fn insert_self_proven_records(
         &self,
         fetcher: &ScheduleFetcher,
+        bootstrap_peers: &[PeerDetails],
         UnprovenPage { page, signed, head, .. }: &UnprovenPage,
     ) -> bool {
-        if head.is_some() {
-            fetcher.insert_records(page, head.as_ref()).await;
+        if let Some(head) = head {
+            fetcher.insert_records(page, Some(head)).await;
+            self.insert_following_pages(fetcher, page, head, bootstrap_peers).await;
             return true;
         }
         let epoch = self.parameters().get_epoch_index(self.get_slot());
@@ -254,7 +261,7 @@ impl Recovery {
 
 impl ScheduleFetcher {
     /// Inserts the records of `page`, or only those that `head` has.
-    async fn insert_records(&self, page: &Page, head: Option<&VerifiedHead>) {
+    pub(crate) async fn insert_records(&self, page: &Page, head: Option<&VerifiedHead>) {
         let (schedule, request, bytes) = (self.schedule.clone(), page.request, page.bytes.clone());
         let hashes = head.map(|head| head.record_hashes.clone());
         let is_final =

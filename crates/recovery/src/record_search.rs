@@ -31,9 +31,9 @@ const MIN_SENDER_COUNT: usize = SAMPLE_SIZE / 3 + 1;
 const AGREEMENT_TIMEOUT: Duration = Duration::from_secs(1);
 /// This many are asked before unknown validators may prove a page, since a retired authority key can
 /// appoint those. With a third of the validators lying, all lie less than once in 10^11 times.
-const WIDE_SAMPLE_SIZE: usize = 24;
+pub(crate) const WIDE_SAMPLE_SIZE: usize = 24;
 /// How long they get to answer. All may have been replaced and stopped.
-const WIDE_SAMPLE_TIMEOUT: Duration = Duration::from_secs(3);
+pub(crate) const WIDE_SAMPLE_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The pages of one search so far, by sender.
 #[derive(Default)]
@@ -188,7 +188,9 @@ impl Recovery {
             }
         }
         for page in &pages {
-            if is_admitted(page) && self.insert_self_proven_records(fetcher, page).await {
+            if is_admitted(page)
+                && self.insert_self_proven_records(fetcher, bootstrap_peers, page).await
+            {
                 return;
             }
         }
@@ -223,7 +225,7 @@ impl Recovery {
     }
 }
 
-fn contains_peer(peers: &[PeerDetails], peer: &PeerDetails) -> bool {
+pub(crate) fn contains_peer(peers: &[PeerDetails], peer: &PeerDetails) -> bool {
     peers.iter().any(|other| other.id == peer.id)
 }
 

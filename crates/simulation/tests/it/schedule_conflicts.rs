@@ -23,6 +23,7 @@ use coreguard_protocol::{
 use coreguard_simulation::{Cluster, ClusterConfig, HostIndex, get_peer};
 use coreguard_store::FileSystem;
 use futures::{FutureExt, future::join_all};
+use tokio::time::Instant;
 
 use crate::{
     follow::collect_hashes, ledger_reads::sign_header, retired_rosters::create_new_client,
@@ -294,6 +295,68 @@ fn three_liars_with_a_forged_head_mislead_no_validator() {
             }
         });
     }
+}
+
+/// Appends a record in which the key and the address of `id` have `index`.
+fn append_replacement(schedule: &Schedule, index: u16, id: u16) {
+    let entry = Validator::new(&development::get_seed(id.into()), get_address(id));
+    append_signed(schedule, 1, |record| {
+        Arc::make_mut(&mut record.roster).validators[usize::from(index)] = entry;
+    });
+}
+
+/// Appends 20 pages of records in which all indices but 0 pass to ever new keys that never run.
+fn append_turnover(schedule: &Schedule) {
+    for id in 1_000..1_125 {
+        append_replacement(schedule, 1 + id % 5, id);
+        (0..19).for_each(|_| append_signed(schedule, 1, |_| {}));
+    }
+}
+
+/// Returns `schedule` with a record of `seed`, and then with the signers of [`forge_head`].
+fn appoint_head_signers(schedule: &Schedule, seed: u8) -> Schedule {
+    let extended = schedule.clone();
+    append_signed(&extended, 1, |record| record.seed = [seed; 32]);
+    (1..6).for_each(|index| append_replacement(&extended, index, FIRST_FALSE_KEY_ID + index));
+    extended
+}
+
+#[test]
+fn client_waits_only_twice_for_the_stopped_rosters_of_twenty_pages() {
+    run_with(build_config(6), async |cluster| {
+        cluster.kill(0..6);
+        let past = Schedule::clone(&cluster.schedule);
+        append_turnover(&past);
+        let schedule = appoint_head_signers(&past, 0);
+        serve_records(cluster, 0, schedule.clone(), Some(forge_head(&schedule)));
+        let (client, start) = (cluster.create_client(), Instant::now());
+        client.fetch_schedule().await.unwrap();
+        assert_eq!(client.schedule().end_epoch(), schedule.end_epoch());
+        // Each of two rounds takes 7 s, and the search for a further record 5 s.
+        assert!(start.elapsed().as_secs() < 25, "the fetch took {:?}", start.elapsed());
+    });
+}
+
+/// The liar is the only source of the first pages. Three correct validators join the roster before its fork.
+#[test]
+fn only_source_of_old_pages_misleads_no_client_about_a_later_page() {
+    run_with(build_config(6), async |cluster| {
+        cluster.kill(0..6);
+        let past = Schedule::clone(&cluster.schedule);
+        let successors = [1, 2, 3].map(|index| cluster.add_host(index));
+        append_turnover(&past);
+        (1..).zip(successors).for_each(|(index, host)| append_replacement(&past, index, host));
+        (0..200).for_each(|_| append_signed(&past, 1, |_| {}));
+        let [schedule, forged] = [0, 1].map(|seed| appoint_head_signers(&past, seed));
+        serve_records(cluster, 0, forged.clone(), Some(forge_head(&forged)));
+        for host in successors {
+            serve_records(cluster, host, schedule.clone(), Some(forge_head(&schedule)));
+        }
+        let client = cluster.create_client();
+        client.fetch_schedule().await.unwrap();
+        assert_eq!(client.schedule().find_difference(&schedule), None);
+        assert_eq!(client.schedule().end_epoch(), schedule.end_epoch());
+    });
 }
 
 /// The first roster's keys are retired too, and sign a head of their own epoch.

@@ -1,0 +1,124 @@
+//! Fetches further pages of a long schedule once a head has proven one.
+//!
+//! A search waits for the last known roster, which has stopped if the page is old. So the rosters of
+//! several pages are asked concurrently. See `journal/bugs/long-schedule-takes-minutes.md`.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use coreguard_protocol::{Hash, PeerDetails, Schedule, messages::ScheduleRequest};
+use coreguard_runtime::{Pool, run_blocking};
+use futures::future::{join, join_all};
+use parking_lot::Mutex;
+use tokio::time::{Instant, timeout, timeout_at};
+
+use crate::{
+    Recovery, ScheduleFetcher,
+    record_finality::{Page, VerifiedHead, copy_with_page},
+    record_search::{WIDE_SAMPLE_SIZE, WIDE_SAMPLE_TIMEOUT, contains_peer},
+    schedule::PAGE_TIMEOUT,
+};
+
+/// Each page dials up to `WIDE_SAMPLE_SIZE` validators at once.
+const MAX_PAGE_COUNT: usize = 16;
+
+/// A page whose records a head has, with the schedule before and after its insertion.
+struct FollowingPage {
+    request: ScheduleRequest,
+    bytes: Bytes,
+    before: Arc<Schedule>,
+    after: Arc<Schedule>,
+}
+
+impl Recovery {
+    /// Inserts the next pages of the request of `inserted`, as far as `head` has their records. If the
+    /// signers of `head` are unknown, it stops at a page that a validator contradicts, and leaves that
+    /// to a search.
+    pub(crate) async fn insert_following_pages(
+        &self,
+        fetcher: &ScheduleFetcher,
+        inserted: &Page,
+        head: &VerifiedHead,
+        bootstrap_peers: &[PeerDetails],
+    ) {
+        // With `needs_known_signers`, only a bootstrap peer may supply records of unknown signers.
+        let mut senders = inserted.senders.iter();
+        let sender = senders.find(|sender| contains_peer(bootstrap_peers, sender));
+        let sender = sender.unwrap_or(&inserted.senders[0]);
+        let pages = fetch_pages(fetcher, sender, inserted.request, head).await;
+        let mut witnesses = [&inserted.senders, bootstrap_peers].concat();
+        witnesses.retain(|peer| peer.id != sender.id);
+        let checks = pages.iter().map(async |page| {
+            head.has_known_signers || !self.is_contradicted(fetcher, page, &witnesses).await
+        });
+        for (page, is_accepted) in pages.iter().zip(join_all(checks).await) {
+            if !is_accepted {
+                return;
+            }
+            let (request, bytes) = (page.request, page.bytes.clone());
+            fetcher.insert_records(&Page { request, bytes, senders: Vec::new() }, Some(head)).await;
+        }
+    }
+
+    /// Returns whether `witnesses` or a sample of the roster before `page` send another signed record.
+    async fn is_contradicted(
+        &self,
+        fetcher: &ScheduleFetcher,
+        page: &FollowingPage,
+        witnesses: &[PeerDetails],
+    ) -> bool {
+        let other_replies = &Mutex::new(Vec::new());
+        let ask = |peer: PeerDetails| async move {
+            let reply = fetcher.request_page(&peer, page.request).await.ok()?;
+            if !page.bytes.starts_with(&reply) && !reply.starts_with(&page.bytes) {
+                other_replies.lock().push(reply);
+            }
+            Some(())
+        };
+        let peers = fetcher.list_other_peers(&page.before.get_last_record().roster.validators);
+        let requests = join(
+            self.ask_sample(peers, WIDE_SAMPLE_SIZE, ask),
+            join_all(witnesses.iter().cloned().map(ask)),
+        );
+        let _ = timeout(WIDE_SAMPLE_TIMEOUT, requests).await;
+        let replies = std::mem::take(&mut *other_replies.lock());
+        let (request, before, after) = (page.request, page.before.clone(), page.after.clone());
+        let has_other_record = move |reply: &Bytes| {
+            copy_with_page(&before, &request, reply).find_difference(&after).is_some()
+        };
+        run_blocking(Pool::Short, move || replies.iter().any(has_other_record)).await
+    }
+}
+
+/// Returns the pages that `sender` supplies within `PAGE_TIMEOUT` for the missing epochs of `request`.
+async fn fetch_pages(
+    fetcher: &ScheduleFetcher,
+    sender: &PeerDetails,
+    request: ScheduleRequest,
+    head: &VerifiedHead,
+) -> Vec<FollowingPage> {
+    let (deadline, epochs) =
+        (Instant::now() + PAGE_TIMEOUT, request.first_epoch..request.end_epoch);
+    let (mut schedule, mut pages) = (fetcher.schedule.clone(), Vec::new());
+    while pages.len() < MAX_PAGE_COUNT
+        && let Some(request) = schedule.find_missing(epochs.clone())
+        && request.first_epoch < head.header.schedule_end_epoch
+        && let Ok(Ok(bytes)) = timeout_at(deadline, fetcher.request_page(sender, request)).await
+    {
+        let hashes = head.record_hashes.clone();
+        let verify = move || {
+            // Concurrent searches extend the fetcher's schedule, so the comparison needs a copy.
+            let [before, after] = [(); 2].map(|()| Arc::new(Schedule::clone(&schedule)));
+            let is_final = |hash: &Hash| hashes.contains(hash);
+            let _ = after.insert_final_records(&request, &bytes, &is_final);
+            FollowingPage { request, bytes, before, after }
+        };
+        let page = run_blocking(Pool::Short, verify).await;
+        if page.after.find_missing(epochs.clone()) == Some(request) {
+            break;
+        }
+        schedule = page.after.clone();
+        pages.push(page);
+    }
+    pages
+}

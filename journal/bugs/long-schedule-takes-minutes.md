@@ -1,0 +1,17 @@
+# A long schedule took minutes to fetch
+
+The black box's `years` profile found it: `verify --online` ran into the 90 s limit, and a wiped validator did not become complete in 60 s.
+
+**Cause.** Neither hung. The 4,400 records are 35 pages. For each page, the signers of the present head were unknown, so the search gave the last known roster 3 s to contradict it, and that roster had stopped long ago. The commands used 0.6% of a CPU, and the wiped validator synced after 113 s.
+
+**Wrong guess.** That each page verified all later records again. The proof fetches only the authority's handovers.
+
+| Option | Verdict |
+|---|---|
+| Take all records of the first accepted head | The only source of the old pages could then fork a later page, which running validators would have contradicted. |
+| Wait only once for each silent validator | Each page has another roster. |
+| Fetch 16 further pages from one sender, and ask their rosters concurrently | Chosen. It sends the same requests, and leaves a contradicted page to the search. |
+
+**Tests.** `client_waits_only_twice_for_the_stopped_rosters_of_twenty_pages`, and `only_source_of_old_pages_misleads_no_client_about_a_later_page` for the first option.
+
+**Limits.** Before the first block there is no head, so each page still waits. A sender that withholds the further pages restores the old duration.
