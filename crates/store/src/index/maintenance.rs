@@ -40,7 +40,7 @@ pub(super) fn select_merge(runs: &[Arc<Run>], max_run_records: u64) -> Option<Ra
     })
 }
 
-fn contains_run(runs: &[Arc<Run>], run: &Arc<Run>) -> bool {
+pub(super) fn contains_run(runs: &[Arc<Run>], run: &Arc<Run>) -> bool {
     runs.iter().any(|other| Arc::ptr_eq(other, run))
 }
 
@@ -124,30 +124,22 @@ impl Index {
         Ok(())
     }
 
-    /// Flushes the memtable, rebuilds damaged runs, writes those in memory to the disk and merges
-    /// up to `merge_step_rows` rows, each only if it is due.
+    /// Flushes the memtable and writes the runs in memory to the disk. The replacement of damaged runs
+    /// and the merges each advance by `merge_step_rows` rows.
     pub fn maintain(&self) -> Result<(), Error> {
         let flush_result = self.flush();
         let Some(mut merges) = self.merges.try_lock() else { return flush_result };
-        for run in self.get_runs().iter().filter(|run| run.is_damaged()) {
-            // Otherwise each call would scan the whole range before it fails.
-            if !self.has_memory_for(run.footer.record_count) {
-                self.persist_runs()?;
-            }
-            self.replace_runs(std::slice::from_ref(run), self.rebuild_range(run.range.clone())?)?;
-            // After a power loss, a start would prefer the damaged run to its shorter replacements.
-            self.sections.directory.sync(INDEX)?;
-        }
+        self.replace_damaged_runs(&mut merges.replacement)?;
         flush_result?;
         self.persist_runs()?;
-        self.advance_merges(&mut merges)
+        self.advance_merges(&mut merges.active)
     }
 
     /// Continues `merges` and starts those that are due, smallest first, for `merge_step_rows` rows.
     pub(super) fn advance_merges(&self, merges: &mut Vec<Merge>) -> Result<(), Error> {
         let runs = self.get_runs();
-        let is_obsolete =
-            |merge: &mut Merge| !merge.runs.iter().all(|run| contains_run(&runs, run));
+        let is_usable = |run: &Arc<Run>| contains_run(&runs, run) && !run.is_damaged();
+        let is_obsolete = |merge: &mut Merge| !merge.runs.iter().all(is_usable);
         merges.extract_if(.., is_obsolete).for_each(|merge| merge.discard(&self.sections));
         let mut row_budget = self.tuning.merge_step_rows;
         while row_budget > 0 {
@@ -164,10 +156,12 @@ impl Index {
         Ok(())
     }
 
-    /// Returns the oldest runs that are due for a merge, and are in none of `merges`.
+    /// Returns the oldest runs that are due for a merge, and are neither damaged nor in `merges`.
     fn find_due_runs(&self, merges: &[Merge]) -> Option<Vec<Arc<Run>>> {
         let state = self.state.read();
-        let is_idle = |run: &Arc<Run>| merges.iter().all(|merge| !contains_run(&merge.runs, run));
+        let is_idle = |run: &Arc<Run>| {
+            !run.is_damaged() && merges.iter().all(|merge| !contains_run(&merge.runs, run))
+        };
         // The name of a merged run would claim the records of a gap between its parts.
         let may_join = |older: &Arc<Run>, newer: &Arc<Run>| {
             is_idle(older) && is_idle(newer) && !state.has_gap(older, newer)
@@ -179,7 +173,7 @@ impl Index {
     }
 
     /// Moves the runs that are in memory to the disk. The caller holds the lock of `merges`.
-    fn persist_runs(&self) -> Result<(), Error> {
+    pub(super) fn persist_runs(&self) -> Result<(), Error> {
         for run in self.get_runs().iter().filter(|run| run.medium == Medium::Memory) {
             let old = std::slice::from_ref(run);
             self.replace_runs(old, vec![Merge::write_run(&self.sections, old)?])?;
@@ -200,7 +194,7 @@ impl Index {
         self.state.read().runs.clone()
     }
 
-    fn replace_runs(&self, old: &[Arc<Run>], new: Vec<Arc<Run>>) -> Result<(), Error> {
+    pub(super) fn replace_runs(&self, old: &[Arc<Run>], new: Vec<Arc<Run>>) -> Result<(), Error> {
         // A rebuilt run may have replaced the file of the same name.
         let obsolete = old.iter().filter(|old| new.iter().all(|new| new.range != old.range));
         let obsolete = obsolete.cloned().collect_vec();

@@ -10,6 +10,7 @@ mod memtable;
 mod merge;
 mod parent_packages;
 mod rebuild;
+mod replacement;
 mod rows;
 mod run;
 mod table;
@@ -26,6 +27,7 @@ pub use self::expired_roots::ExpiredRoots;
 use self::memtable::Memtable;
 use self::merge::Merge;
 pub use self::parent_packages::ParentPackages;
+use self::replacement::Replacement;
 use self::rows::SLOT_ROW_LEN;
 pub use self::rows::{KeyRow, SlotRow};
 use self::run::Run;
@@ -38,10 +40,18 @@ pub struct Index {
     tuning: Tuning,
     state: RwLock<State>,
     flush_lock: Mutex<()>,
-    /// The unfinished merges, largest first. Its lock serializes the operations that remove runs.
-    merges: Mutex<Vec<Merge>>,
+    /// Its lock serializes the operations that remove runs.
+    merges: Mutex<Merges>,
     /// The first rows of a gap, which are in no run yet. Held during each scan of a gap.
     scanned_rows: Mutex<Memtable>,
+}
+
+/// The unfinished work that replaces runs.
+#[derive(Default)]
+struct Merges {
+    /// Largest first.
+    active: Vec<Merge>,
+    replacement: Option<Replacement>,
 }
 
 #[derive(Default)]

@@ -10,9 +10,8 @@ use std::sync::Arc;
 use itertools::Itertools;
 
 use super::Index;
-use super::maintenance::{BACKLOG_FACTOR, select_merge};
+use super::maintenance::BACKLOG_FACTOR;
 use super::memtable::Memtable;
-use super::merge::Merge;
 use super::run::{Medium, Run};
 use crate::Error;
 use crate::sections::Location;
@@ -23,7 +22,7 @@ fn count_records_in_memory(runs: &[Arc<Run>]) -> u64 {
 
 impl Index {
     /// It exceeds any normal backlog, so an ordinary start has no gap and needs no free space.
-    fn get_rebuilt_run_len(&self) -> usize {
+    pub(super) fn get_rebuilt_run_len(&self) -> usize {
         2 * BACKLOG_FACTOR * self.tuning.flush_records
     }
 
@@ -75,14 +74,14 @@ impl Index {
         drop(state);
         if let Some(mut merges) = self.merges.try_lock() {
             // The disk may refuse it. `maintain` retries the merge, and returns its error.
-            let _ = self.advance_merges(&mut merges);
+            let _ = self.advance_merges(&mut merges.active);
         }
         Ok(())
     }
 
     /// Adds the records that follow `memtable` and start before `end`, until it has `max_len` of them.
     /// Returns whether that was all of them.
-    fn scan_into(
+    pub(super) fn scan_into(
         &self,
         memtable: &mut Memtable,
         end: Location,
@@ -104,30 +103,9 @@ impl Index {
         Ok(has_reached_end)
     }
 
-    /// Writes runs that cover `range` from the sections, in bounded memory. They are not yet in the index.
-    pub(super) fn rebuild_range(&self, mut range: Range<Location>) -> Result<Vec<Arc<Run>>, Error> {
-        let mut runs = Vec::new();
-        while self.sections.has_retained_part(&range) {
-            let mut memtable = Memtable::new(range.start);
-            if self.scan_into(&mut memtable, range.end, self.get_rebuilt_run_len())? {
-                memtable.range.end = range.end;
-            }
-            runs.push(self.write_rebuilt_run(&runs, &memtable)?);
-            range.start = memtable.range.end;
-            while let Some(indices) = select_merge(&runs, self.tuning.max_run_records) {
-                // The disk may refuse it. `maintain` retries the merge, and returns its error.
-                let Ok(merged) = Merge::write_run(&self.sections, &runs[indices.clone()]) else {
-                    break;
-                };
-                self.remove_files(&runs.splice(indices, [merged]).collect_vec())?;
-            }
-        }
-        Ok(runs)
-    }
-
     /// A full or read-only disk must still serve its records, so a run that it refuses stays in memory.
     /// `new_runs` are not yet in the index, and count towards the limit of that memory.
-    fn write_rebuilt_run(
+    pub(super) fn write_rebuilt_run(
         &self,
         new_runs: &[Arc<Run>],
         memtable: &Memtable,

@@ -144,7 +144,7 @@ impl Store {
     }
 
     /// Does the index work that is due, and probes a failing disk. Call it about once per slot,
-    /// off the critical path: it usually returns at once, but the rebuild of a damaged run scans its sections.
+    /// off the critical path: it usually returns at once, but a step of a merge or a rebuild takes seconds.
     pub fn maintain(&self) -> Result<(), Error> {
         let paths = self.check_paths();
         let recovery = match self.writer.try_lock() {

@@ -58,6 +58,63 @@ fn an_unfinished_merge_survives_the_expiry_of_its_runs() {
     }
 }
 
+/// Damages the oldest run, and lets a lookup find that.
+fn damage_oldest_run(disk: &MemoryFileSystem, store: &Store, records: &[Record]) {
+    flip_byte(disk, &list_files(disk, "index")[0], 100);
+    assert!(has_failing_lookup(store, records));
+}
+
+fn has_failing_lookup(store: &Store, records: &[Record]) -> bool {
+    records.iter().any(|record| store.find(Key::Report(record.entry.report_hash)).is_err())
+}
+
+fn finish_merges(store: &Store) {
+    (0..300).for_each(|_| store.maintain().unwrap());
+}
+
+#[test]
+fn a_damaged_run_is_rebuilt_in_steps_and_does_not_stop_merges() {
+    let ((disk, store), records) = (open_observed(5, STEP_TUNING), create_records(4000, 100));
+    let (old_records, new_records) = records.split_at(3000);
+    append_and_maintain(&store, old_records);
+    finish_merges(&store);
+    damage_oldest_run(&disk.0, &store, old_records);
+    let section_bytes = store.get_stats().section_bytes;
+    for (step, batch) in new_records.chunks(3).enumerate() {
+        store.append(batch).unwrap();
+        let read_bytes = disk.1.count_read_bytes(|| store.maintain().unwrap());
+        assert!(read_bytes < section_bytes / 4, "step {step} read {read_bytes} of {section_bytes}");
+        assert!(store.get_stats().run_count <= 20);
+    }
+    assert_stored(&store, &records);
+    finish_merges(&store);
+    assert_eq!(list_files(&disk.0, "index").len() as u64, store.get_stats().run_count);
+    disk.0.crash();
+    assert_stored(&open_store(&disk.0), &records);
+}
+
+#[test]
+fn an_unfinished_rebuild_survives_a_crash_and_the_expiry_of_its_run() {
+    for (step_count, expired_end) in [(3, 0), (9, 0), (3, 2), (9, 4), (3, 10), (9, 10)] {
+        let ((disk, mut store), records) =
+            (open_observed(6, STEP_TUNING), create_records(1200, 100));
+        append_and_maintain(&store, &records);
+        finish_merges(&store);
+        damage_oldest_run(&disk.0, &store, &records);
+        (0..step_count).for_each(|_| store.maintain().unwrap());
+        assert!(has_failing_lookup(&store, &records));
+        if expired_end == 0 {
+            disk.0.crash();
+            store = open_store(&disk.0);
+            assert!(has_failing_lookup(&store, &records));
+        }
+        store.expire(expired_end).unwrap();
+        finish_merges(&store);
+        assert_stored(&store, &records[100 * expired_end as usize..]);
+        assert_eq!(list_files(&disk.0, "index").len() as u64, store.get_stats().run_count);
+    }
+}
+
 #[test]
 fn lookups_of_recent_records_read_no_old_run() {
     let (disk, store) =
