@@ -28,7 +28,8 @@ impl Cluster {
         let store = self.open_disk(index, disk).expect("the node has opened the same disk");
         let stats = store.get_stats();
         let summaries = self.list_retained_reports(index, &store);
-        let absent_count = summaries.iter().filter(|summary| !summary.has_shard).count() as u64;
+        let absent_count =
+            summaries.iter().filter(|summary| summary.shard_index.is_none()).count() as u64;
 
         // The node's index still has a report whose unreadable head a new start does not find.
         let mut reports = BTreeSet::from_iter(summaries.iter().map(|summary| summary.report_hash));

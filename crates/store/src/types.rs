@@ -143,8 +143,8 @@ pub struct Summary {
     pub anchor_slot: u32,
     pub report_hash: Hash,
     pub core: u16,
-    /// False if the shard is absent or known to be damaged.
-    pub has_shard: bool,
+    /// The index of the newest shard that is not known to be damaged.
+    pub shard_index: Option<u16>,
 }
 
 /// The result of one [`Store::scrub`](crate::Store::scrub) step.

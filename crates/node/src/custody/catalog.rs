@@ -122,7 +122,8 @@ impl Catalog {
         self.check_index()?;
         let claims =
             positions.iter().zip(self.summarize_all(positions)?).map(|(&position, summary)| {
-                summary.is_some_and(|found| found.has_shard) && !self.is_unclaimed(position)
+                summary.is_some_and(|found| found.shard_index.is_some())
+                    && !self.is_unclaimed(position)
             });
         Ok(claims.collect())
     }
@@ -268,12 +269,13 @@ impl Catalog {
     ) -> Result<bool, RequestError> {
         let HoldingsRequest { first, last, cores, .. } = request;
         let anchor_slots = first.anchor_slot..last.anchor_slot.saturating_add(1);
-        let mut held = Vec::new();
+        let (mut held, is_own_index) = (Vec::new(), self.create_index_check());
         self.visit_summaries(anchor_slots, cores, |entry| {
             let position = to_list_position((entry.anchor_slot, entry.report_hash));
             held.extend(
-                (entry.has_shard && (first..=last).contains(&&position))
-                    .then_some((position, entry.core)),
+                (is_own_index(entry.core, entry.shard_index)
+                    && (first..=last).contains(&&position))
+                .then_some((position, entry.core)),
             );
             held.len() <= MAX_REQUESTED_POSITIONS
         })?;

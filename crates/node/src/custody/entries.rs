@@ -2,7 +2,7 @@
 
 use coreguard_ledger::Entry;
 use coreguard_protocol::{
-    Reason, Slot, codec,
+    CoreIndex, Reason, Slot, codec,
     messages::{ListPosition, MAX_LISTED_GUARANTEES},
 };
 use coreguard_store::{Key, Store, StoredRecord, Summary};
@@ -44,11 +44,18 @@ pub(super) fn to_entry(record: &StoredRecord) -> Entry {
 }
 
 impl Catalog {
-    /// A key that has returned at another index still stores shards of the earlier one.
+    /// Returns a function that tells whether a core's shard index is this validator's. A key that has
+    /// returned at another index still stores shards of the earlier one.
+    pub fn create_index_check(&self) -> impl Fn(CoreIndex, Option<u16>) -> bool {
+        let (parameters, own_index) = (self.chain.parameters(), self.chain.get_own_index());
+        move |core, shard_index| {
+            let expected = own_index.map(|own| parameters.get_shard_index(core, own));
+            shard_index.is_some_and(|index| expected.is_none_or(|expected| index == expected))
+        }
+    }
+
     fn has_own_shard(&self, record: &StoredRecord) -> bool {
-        let get_expected = |own| self.chain.parameters().get_shard_index(record.entry.core, own);
-        let expected = self.chain.get_own_index().map(get_expected);
-        record.shard_index().is_some_and(|index| expected.is_none_or(|expected| index == expected))
+        self.create_index_check()(record.entry.core, record.shard_index())
     }
 
     fn is_held(&self, record: &StoredRecord) -> bool {
@@ -112,7 +119,9 @@ impl Catalog {
         let mut page = EntryPage { end_slot, ..EntryPage::default() };
         // The index does not tell a damaged shard from one that was never stored.
         let has_damage = self.get_stats().damaged_count > 0;
-        for summary in summaries.into_iter().filter(|summary| summary.has_shard || has_damage) {
+        for summary in
+            summaries.into_iter().filter(|summary| summary.shard_index.is_some() || has_damage)
+        {
             let Summary { core, anchor_slot, report_hash, .. } = summary;
             match self.store.find_at((anchor_slot, report_hash))? {
                 Some(record) if self.is_held(&record) => page.held.push(to_entry(&record)),

@@ -59,9 +59,12 @@ impl Ledger {
     pub fn confirm_shards(&self, positions: &[ListPosition]) -> Result<Vec<bool>, RequestError> {
         let (catalog, mut confirmer) = (&self.handles.custody.catalog, self.create_confirmer());
         catalog.check_index()?;
+        let is_own_index = catalog.create_index_check();
         let summaries = positions.iter().zip(catalog.summarize_all(positions)?);
         let confirmations = summaries.map(|(&position, summary)| match summary {
-            Some(summary) if summary.has_shard => confirmer.confirm_shard(summary.core, position),
+            Some(summary) if is_own_index(summary.core, summary.shard_index) => {
+                confirmer.confirm_shard(summary.core, position)
+            }
             _ => Ok(false),
         });
         confirmations.collect()

@@ -4,7 +4,7 @@
 
 use coreguard_protocol::{
     Reason, codec,
-    messages::{ListPosition, kind},
+    messages::{GuaranteeKey, HoldingsRequest, ListPosition, kind},
 };
 use coreguard_simulation::{Cluster, ClusterConfig, FaultyPeer, Forgery, RepeatedKey};
 
@@ -91,6 +91,35 @@ fn key_that_returns_at_another_index_does_not_confirm_its_earlier_shard() {
         assert!(ask_for_shard(cluster, 0, &forgery).await[0]);
         cluster.wait_for_slot(cluster.parameters().get_epoch_start(5)).await;
         assert!(!ask_for_shard(cluster, 0, &forgery).await[0]);
+    });
+}
+
+/// The other validators are down, so it cannot regain the shard of its new index.
+#[test]
+fn key_that_returns_at_another_index_does_not_confirm_its_earlier_shard_of_a_certified_report() {
+    let mut config = ClusterConfig { epoch_count: 3, ..ClusterConfig::new(1, 9) };
+    config.parameters.epoch_slots = 4;
+    run_with(config, async |cluster| {
+        let returning = cluster.schedule.get_last_record().roster.validators[0].clone();
+        cluster.replace_validator(0, 1);
+        cluster.append_record(100, |roster| roster.validators[1] = returning);
+        cluster.publish_schedule().await;
+        let package = certify_small(cluster, 0).await;
+        assert!(cluster.wait_until(4, |cluster| cluster.observer.is_certified(&package)).await);
+        cluster.wait_slots(1).await;
+        let client = cluster.create_client();
+        let key = GuaranteeKey::Report(package.report.hash());
+        let guarantee = client.find_guarantee(key).await.unwrap();
+        cluster.kill(1..9);
+        let check = codec::encode(&ListPosition::from(&guarantee));
+        let holdings = codec::encode(&HoldingsRequest::new(&[guarantee]).unwrap());
+        for (epoch, expected) in [(2, true), (5, false)] {
+            cluster.wait_for_slot(cluster.parameters().get_epoch_start(epoch)).await;
+            let reply = exchange(client.endpoint(), 0, kind::CHECK_SHARDS, &[&check]).await;
+            assert_eq!(codec::decode::<Vec<bool>>(&reply.unwrap()[0]).unwrap(), [expected]);
+            let reply = exchange(client.endpoint(), 0, kind::CONFIRM_HOLDINGS, &[&holdings]).await;
+            assert_eq!(codec::decode::<bool>(&reply.unwrap()[0]).unwrap(), expected);
+        }
     });
 }
 

@@ -37,7 +37,7 @@ impl Store {
                 anchor_slot,
                 report_hash,
                 core,
-                has_shard: self.has_shard(rows, |_| true),
+                shard_index: self.iterate_shard_indices(rows).next(),
             })
         })
     }
@@ -167,13 +167,22 @@ impl Store {
     fn summarize(&self, rows: &[SlotRow]) -> Option<Summary> {
         let &SlotRow { anchor_slot, report_hash, core, .. } =
             rows.iter().find(|row| self.damage.lock().get(row.location) != Some(Damage::Head))?;
-        Some(Summary { anchor_slot, report_hash, core, has_shard: self.has_shard(rows, |_| true) })
+        Some(Summary {
+            anchor_slot,
+            report_hash,
+            core,
+            shard_index: self.iterate_shard_indices(rows).next(),
+        })
     }
 
     fn has_shard(&self, rows: &[SlotRow], is_expected: impl Fn(u16) -> bool) -> bool {
-        select_current(rows).any(|row| {
-            row.shard_index.is_some_and(&is_expected)
-                && self.damage.lock().get(row.location).is_none()
+        self.iterate_shard_indices(rows).any(is_expected)
+    }
+
+    /// Yields the indices of the shards in `rows` that are not known to be damaged, newest first.
+    fn iterate_shard_indices(&self, rows: &[SlotRow]) -> impl Iterator<Item = u16> {
+        select_current(rows).filter_map(|row| {
+            row.shard_index.filter(|_| self.damage.lock().get(row.location).is_none())
         })
     }
 }

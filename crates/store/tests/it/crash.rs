@@ -67,7 +67,7 @@ impl Model {
 
     /// Checks the records. Whatever the store reports as held must be right, and must stay held.
     fn check_records(&mut self, store: &Store) {
-        for summary in list_all(store).iter().filter(|summary| summary.has_shard) {
+        for summary in list_all(store).iter().filter(|summary| summary.shard_index.is_some()) {
             self.held.insert(summary.report_hash, self.attempted[&summary.report_hash].clone());
         }
         self.held.retain(|_, record| record.entry.anchor_slot >= self.expired_slot_end);

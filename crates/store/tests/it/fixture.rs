@@ -119,7 +119,12 @@ pub fn assert_stored<'a>(store: &Store, records: impl IntoIterator<Item = &'a Re
             assert_eq!(store.read_shard(&matches[0]).ok(), *shard);
         }
         let Entry { anchor_slot, report_hash, core, .. } = *entry;
-        let expected = Summary { anchor_slot, report_hash, core, has_shard: shard.is_some() };
+        let expected = Summary {
+            anchor_slot,
+            report_hash,
+            core,
+            shard_index: shard.as_ref().map(|shard| shard.index),
+        };
         let listed = store.list(anchor_slot..anchor_slot + 1, Some(core), None, usize::MAX);
         assert!(listed.unwrap().contains(&expected));
     }

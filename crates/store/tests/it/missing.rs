@@ -54,7 +54,12 @@ fn positions_are_looked_up_in_any_order() {
     let positions = [25, 1, 0, 2].map(|index| get_position(&records[index]));
     let expected = [Some(true), Some(false), None, Some(true)];
     let summaries = store.summarize_all(&positions).unwrap();
-    assert!(summaries.iter().map(|summary| summary.map(|found| found.has_shard)).eq(expected));
+    assert!(
+        summaries
+            .iter()
+            .map(|summary| summary.map(|found| found.shard_index.is_some()))
+            .eq(expected)
+    );
     let found = positions.map(|position| store.find_at(position).unwrap());
     assert_eq!(found.map(|record| record.map(|found| found.shard_index().is_some())), expected);
 }
