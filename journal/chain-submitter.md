@@ -100,3 +100,5 @@ A chain leaves each core at most once per rotation, so an overload of the whole 
 | `slow_refine`, ten times | 89.4%; 3,984 | 100%; 804 |
 | `wrong_report` | 85.2%; 9,858 | 98.6%; 1,000 |
 | In virtual time, with 3 s between the members: the slowest block | 22.6 s | Below 1.6 s |
+
+Those runs had the first version. A review then found that a package of the previous rotation evicted the chain from its core's new group, and that a slow core could not take a chain back from a refusing one. A test with every group slow showed a third fault: 8 blocks became 31 packages. Without the report check, each old package that beat its replacement invalidated all later ones. Only the signed package now continues beside its replacement.

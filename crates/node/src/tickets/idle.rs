@@ -8,7 +8,7 @@ use tokio::time::{Instant, sleep_until};
 use crate::{limits::LoadMonitor, timing::MAX_TIMER_LAG};
 
 /// Timers that must fire on time in a row before a job leaves [`Pool::Idle`].
-const PUNCTUAL_TIMER_COUNT: u32 = 12;
+const ON_TIME_TIMER_COUNT: u32 = 12;
 
 /// Runs the pure `job` on [`Pool::Idle`], where a single busy thread can starve it. If timers fire
 /// on time for all of `timeout`, the host can afford the job, which is then repeated on
@@ -24,7 +24,7 @@ pub async fn run_when_idle<T: Send + 'static>(
         run_blocking(pool, move || job.upgrade().map(|job| job()))
     };
     let fallback = async {
-        wait_for_low_timer_latency(timeout / PUNCTUAL_TIMER_COUNT).await;
+        wait_for_low_timer_latency(timeout / ON_TIME_TIMER_COUNT).await;
         run_copy(Pool::Background).await
     };
     let output = tokio::select! {
@@ -50,7 +50,7 @@ pub async fn run_unless_busy<T: Send + 'static>(
 
 async fn wait_for_low_timer_latency(interval: Duration) {
     let mut on_time_count = 0;
-    while on_time_count < PUNCTUAL_TIMER_COUNT {
+    while on_time_count < ON_TIME_TIMER_COUNT {
         let deadline = Instant::now() + interval;
         sleep_until(deadline).await;
         on_time_count = if deadline.elapsed() <= MAX_TIMER_LAG { on_time_count + 1 } else { 0 };
@@ -74,7 +74,7 @@ mod tests {
             1_000 * TIMEOUT * u32::from(pool == Pool::Idle)
         });
         let task = tokio::spawn(run_when_idle(TIMEOUT, || 7));
-        for _ in 0..3 * PUNCTUAL_TIMER_COUNT {
+        for _ in 0..3 * ON_TIME_TIMER_COUNT {
             advance(TIMEOUT).await;
             yield_now().await;
         }

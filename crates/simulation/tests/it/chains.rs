@@ -199,6 +199,14 @@ async fn wait_before_rotation(cluster: &Cluster, lead_time: Duration) {
     sleep(parameters.slot_duration() * slot_count - lead_time).await;
 }
 
+/// Delays the traffic between the current guarantors of `core`, and not their answers to a builder.
+fn delay_cosignatures(cluster: &Cluster, core: CoreIndex, delay: Duration) {
+    let group = cluster.get_guarantors(core);
+    for (from, to) in group.into_iter().flat_map(|from| group.map(|to| (from, to))) {
+        cluster.network.set_path_delay(from, to, delay);
+    }
+}
+
 #[test]
 fn blocks_overlap_and_each_takes_one_package() {
     run_chain(async |cluster, mut rollup| {
@@ -304,15 +312,43 @@ fn chain_leaves_a_group_that_answers_probes_but_adds_no_second_signature() {
         let mut chain = start_chain(cluster, options).await;
         cluster.wait_for_rotation().await;
         rollup.submit_blocks(&mut chain, 8).await;
-        let group = cluster.get_guarantors(0);
-        for (from, to) in group.into_iter().flat_map(|from| group.map(|to| (from, to))) {
-            cluster.network.set_path_delay(from, to, Duration::from_secs(3));
-        }
+        delay_cosignatures(cluster, 0, Duration::from_secs(3));
         rollup.submit_blocks(&mut chain, 16).await;
         let (receipts, latencies) = rollup.expect_chain(0..24).await;
         check_latencies(&latencies, Duration::from_millis(1_600));
         check_latencies(&latencies[16..], MAX_LATENCY);
         assert_eq!(list_cores(&receipts[9..]), [2].into());
+    });
+}
+
+#[test]
+fn missing_signature_of_the_previous_group_moves_the_blocks_to_the_next_group() {
+    run_chain(async |cluster, mut rollup| {
+        let options = ChainOptions { fallback_cores: vec![2], ..Default::default() };
+        let mut chain = start_chain(cluster, options).await;
+        wait_before_rotation(cluster, Duration::from_millis(2_450)).await;
+        rollup.submit_blocks(&mut chain, 8).await;
+        delay_cosignatures(cluster, 0, Duration::from_secs(3));
+        rollup.submit_blocks(&mut chain, 12).await;
+        let (receipts, latencies) = rollup.expect_chain(0..20).await;
+        check_latencies(&latencies, Duration::from_millis(1_800));
+        assert_eq!(list_cores(&receipts), [0].into());
+    });
+}
+
+#[test]
+fn chain_moves_once_if_all_its_groups_sign_late() {
+    run_chain(async |cluster, mut rollup| {
+        let options = ChainOptions { fallback_cores: vec![2], ..Default::default() };
+        let mut chain = start_chain(cluster, options).await;
+        cluster.wait_for_rotation().await;
+        for core in [0, 2] {
+            delay_cosignatures(cluster, core, Duration::from_millis(800));
+        }
+        rollup.submit_blocks(&mut chain, 8).await;
+        rollup.expect_chain(0..8).await;
+        // Without the report check, the first block's two packages each have their descendants.
+        assert!((9..=2 * 8 + 4).contains(&rollup.count_packages()), "{}", rollup.count_packages());
     });
 }
 

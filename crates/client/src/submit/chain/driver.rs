@@ -24,7 +24,7 @@ use super::{
     cores::{Cores, Rotation},
     journal::ChainEntry,
     latency::LatencyHistory,
-    package::{Computation, Event, PackageTask, Stall, StallCause},
+    package::{Computation, Event, PackageTask, Stall},
     pipeline::{Action, Outcome, Pipeline},
 };
 use crate::{Cause, JournalEntry, SubmitError, SubmitOptions, Work};
@@ -63,9 +63,11 @@ pub(super) struct Driver {
     submissions: FuturesUnordered<BoxFuture<'static, Result<PackageEnd, Aborted>>>,
     /// At most one search for another core, with the stall that started it.
     replacements: FuturesUnordered<BoxFuture<'static, (Stall, Option<CoreIndex>)>>,
-    /// The cores that have refused a package or been slow in this rotation. If all have, the whole
-    /// network is busy, and further moves would add to its load.
-    avoided_cores: BTreeSet<CoreIndex>,
+    /// The cores that have refused a package in this rotation. If all have, the whole network is busy,
+    /// and further moves would add to its load.
+    refusing_cores: BTreeSet<CoreIndex>,
+    /// The cores that have been slow in this rotation. Only a refusal or an outage leads back to one.
+    slow_cores: BTreeSet<CoreIndex>,
     latencies: LatencyHistory,
     event_sender: mpsc::UnboundedSender<Event>,
     event_receiver: mpsc::UnboundedReceiver<Event>,
@@ -82,7 +84,8 @@ impl Driver {
             confirmed_packages: Packages::new(),
             submissions: FuturesUnordered::new(),
             replacements: FuturesUnordered::new(),
-            avoided_cores: BTreeSet::new(),
+            refusing_cores: BTreeSet::new(),
+            slow_cores: BTreeSet::new(),
             latencies: LatencyHistory::default(),
             event_sender,
             event_receiver,
@@ -233,12 +236,16 @@ impl Driver {
         // Only in a pair does one slow member delay every package.
         if self.latencies.add_latency(latency)
             && self.cores.is_pair(core)
-            && let Some(other) = self.cores.find_other_core(core, &self.avoided_cores)
+            && let Some(other) = self.find_faster_core(core)
         {
             tracing::info!(from = core, to = other, ?latency, "a chain leaves a slow core");
-            self.avoided_cores.insert(core);
+            self.slow_cores.insert(core);
             self.pipeline.set_core(other);
         }
+    }
+
+    fn find_faster_core(&self, core: CoreIndex) -> Option<CoreIndex> {
+        self.cores.find_other_core(core, &(&self.refusing_cores | &self.slow_cores))
     }
 
     fn handle_event(&mut self, event: Event) {
@@ -248,30 +255,45 @@ impl Driver {
             Event::Admitted(hash) => self.pipeline.set_refused(hash, false),
             Event::Refused(hash) => self.pipeline.set_refused(hash, true),
             Event::Stalled(stall) => self.handle_stall(stall),
+            Event::CosignatureOverdue(hash) => self.handle_missing_cosignature(hash),
         }
     }
 
     fn handle_stall(&mut self, stall: Stall) {
-        let is_refused = stall.cause == StallCause::Refusal;
         // Other packages may be refused for lack of their parents, which another core would lack too.
         if self.get_position(stall.block_index) >= self.blocks.len()
-            || is_refused && self.pipeline.find_oldest_package() != Some(stall.hash)
+            || stall.is_refused && self.pipeline.find_oldest_package() != Some(stall.hash)
         {
             return;
         }
-        self.avoided_cores.extend((stall.cause != StallCause::Outage).then_some(stall.core));
+        self.refusing_cores.extend(stall.is_refused.then_some(stall.core));
         if stall.core != self.pipeline.core() {
             self.pipeline.handle_stall(stall.core, Some(stall.hash));
-        } else if stall.cause == StallCause::MissingCosignature {
-            if let Some(core) = self.cores.find_other_core(stall.core, &self.avoided_cores) {
-                self.replacements.clear();
-                self.leave_core(stall.core, core, Some(stall.hash));
-            }
         } else if self.replacements.is_empty() {
-            let avoided_cores = self.avoided_cores.iter().copied().filter(|_| is_refused);
-            let search = self.cores.clone().select_replacement(stall.core, avoided_cores.collect());
+            let excluded_cores = self.refusing_cores.iter().copied().filter(|_| stall.is_refused);
+            let search =
+                self.cores.clone().select_replacement(stall.core, excluded_cores.collect());
             self.replacements.push(search.map(move |core| (stall, core)).boxed());
         }
+    }
+
+    /// Issues the group's unguaranteed blocks again, if another group can take them.
+    ///
+    /// Only the package `hash` continues beside its replacement. Each of its descendants that won such a
+    /// race would invalidate all later packages that name their parents by hash.
+    fn handle_missing_cosignature(&mut self, hash: WorkPackageHash) {
+        let Some(group) = self.pipeline.find_pending_group(hash) else { return };
+        if group == self.pipeline.get_current_group() {
+            let Some(other) = self.find_faster_core(group.core) else { return };
+            tracing::info!(from = group.core, to = other, "a chain leaves a group that signs late");
+            self.slow_cores.insert(group.core);
+            self.replacements.clear();
+            self.pipeline.set_core(other);
+        }
+        let abandoned_hashes = self.pipeline.abandon_group(group);
+        (self.blocks.iter().flat_map(|(_, packages)| packages))
+            .filter(|&(other, _)| *other != hash && abandoned_hashes.contains(other))
+            .for_each(|(_, package)| package.abort_handle.abort());
     }
 
     fn handle_replacement(&mut self, stall: Stall, core: Option<CoreIndex>) {
@@ -292,7 +314,8 @@ impl Driver {
     }
 
     fn handle_rotation(&mut self, Rotation { core, blocked_cores }: Rotation) {
-        self.avoided_cores.clear();
+        self.refusing_cores.clear();
+        self.slow_cores.clear();
         self.pipeline.handle_rotation();
         let Some(core) = core else { return };
         self.replacements.clear();

@@ -49,25 +49,18 @@ pub(super) enum Event {
     Refused(WorkPackageHash),
     Guaranteed(WorkPackageHash, SegmentTreeRoot),
     Stalled(Stall),
+    /// One member has signed, so the package has arrived and needs no longer. The others are slow or
+    /// down, or have signed different reports. It repeats while that lasts.
+    CosignatureOverdue(WorkPackageHash),
 }
 
-/// A package that its group does not finish. It repeats while that lasts.
+/// A package whose group is down, or refuses it. It repeats while that lasts.
 #[derive(Clone, Copy)]
 pub(super) struct Stall {
     pub block_index: u64,
     pub hash: WorkPackageHash,
     pub core: CoreIndex,
-    pub cause: StallCause,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum StallCause {
-    /// Fewer than two members answer.
-    Outage,
-    Refusal,
-    /// One member has signed, so the package has arrived and needs no longer. The others are slow or
-    /// down, or have signed different reports.
-    MissingCosignature,
+    pub is_refused: bool,
 }
 
 /// One package of a block.
@@ -219,15 +212,16 @@ impl PackageTask {
             if is_stale && can_sign {
                 return;
             }
-            if !can_sign {
-                self.report_stall(StallCause::Outage);
-            } else if is_refused {
-                self.report_stall(StallCause::Refusal);
+            if is_refused || !can_sign {
+                let ChainEntry { block_index, package, .. } = self.entry;
+                let stall =
+                    Stall { block_index, hash: package.package_hash, core, is_refused: can_sign };
+                let _ = self.events.send(Event::Stalled(stall));
             }
         }
     }
 
-    /// Reports stalls while a guarantee is overdue after the `first_signature`.
+    /// Reports that the guarantee is overdue after the `first_signature`.
     async fn watch_cosignature(
         &self,
         observer: &Observer<'_>,
@@ -241,17 +235,12 @@ impl PackageTask {
             if observer.get_phase(self.package.core) != Some(Phase::Uploading)
                 && !*self.is_paused.borrow()
             {
-                self.report_stall(StallCause::MissingCosignature);
+                let _ =
+                    self.events.send(Event::CosignatureOverdue(self.entry.package.package_hash));
             }
             sleep(PROBE_INTERVAL / 4).await;
         }
         future::pending().await
-    }
-
-    fn report_stall(&self, cause: StallCause) {
-        let ChainEntry { block_index, package, .. } = self.entry;
-        let stall = Stall { block_index, hash: package.package_hash, core: package.core, cause };
-        let _ = self.events.send(Event::Stalled(stall));
     }
 }
 

@@ -46,6 +46,14 @@ pub(super) struct Parent {
     root: Option<SegmentTreeRoot>,
 }
 
+/// The guarantors of `core` in one rotation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Group {
+    pub core: CoreIndex,
+    /// The pipeline's `rotation_count` in that rotation.
+    rotation_index: u64,
+}
+
 #[derive(Debug)]
 pub(super) struct Pipeline {
     /// The index of `blocks[0]`.
@@ -69,9 +77,7 @@ struct Block {
 #[derive(Debug)]
 struct Package {
     hash: WorkPackageHash,
-    core: CoreIndex,
-    /// The pipeline's `rotation_count` when it was issued.
-    rotation_index: u64,
+    group: Group,
     link: Option<RootIdentifier>,
     root: Option<SegmentTreeRoot>,
     is_guaranteed: bool,
@@ -110,6 +116,11 @@ impl Pipeline {
         self.core
     }
 
+    /// Returns the group of new packages.
+    pub fn get_current_group(&self) -> Group {
+        Group { core: self.core, rotation_index: self.rotation_count }
+    }
+
     /// Packages in flight stay on their cores, unless they are stalled.
     pub fn set_core(&mut self, core: CoreIndex) {
         self.core = core;
@@ -141,8 +152,7 @@ impl Pipeline {
         packages.retain(|package| package.hash != hash);
         packages.push(Package {
             hash,
-            core,
-            rotation_index,
+            group: Group { core, rotation_index },
             link,
             root: None,
             is_guaranteed: false,
@@ -188,7 +198,7 @@ impl Pipeline {
     /// signer can finish a guaranteed package.
     pub fn handle_stall(&mut self, core: CoreIndex, stalled_hash: Option<WorkPackageHash>) {
         for package in self.blocks.iter_mut().flat_map(|block| &mut block.packages) {
-            package.is_stalled |= package.core == core && !package.is_guaranteed
+            package.is_stalled |= package.group.core == core && !package.is_guaranteed
                 || Some(package.hash) == stalled_hash;
         }
     }
@@ -197,7 +207,25 @@ impl Pipeline {
     /// signer would have finished a guaranteed one.
     pub fn handle_outage(&mut self, core: CoreIndex) {
         let packages = self.blocks.iter_mut().flat_map(|block| &mut block.packages);
-        packages.for_each(|package| package.is_stalled |= package.core == core);
+        packages.for_each(|package| package.is_stalled |= package.group.core == core);
+    }
+
+    /// Returns the group of the package `hash`, if that is in flight and has no guarantee.
+    pub fn find_pending_group(&self, hash: WorkPackageHash) -> Option<Group> {
+        let mut packages = self.blocks.iter().flat_map(|block| &block.packages);
+        Some(packages.find(|package| package.hash == hash && package.is_pending())?.group)
+    }
+
+    /// Replaces the packages that `group` has not guaranteed, and returns them. A receipt of one still
+    /// counts.
+    pub fn abandon_group(&mut self, group: Group) -> Vec<WorkPackageHash> {
+        (self.blocks.iter_mut().flat_map(|block| &mut block.packages))
+            .filter(|package| package.group == group && package.is_pending())
+            .map(|package| {
+                package.outcome = Some(Outcome::Stale);
+                package.hash
+            })
+            .collect()
     }
 
     /// Returns the next action. Call it until it returns `None` or `Fail`, after each input.
@@ -240,10 +268,8 @@ impl Pipeline {
     fn is_parent_out_of_reach(&self, position: usize) -> bool {
         let parent =
             position.checked_sub(1).and_then(|index| self.iterate_unblocked().nth(index)?.1);
-        parent.is_some_and(|parent| {
-            !parent.is_guaranteed
-                && (parent.core, parent.rotation_index) != (self.core, self.rotation_count)
-        })
+        parent
+            .is_some_and(|parent| !parent.is_guaranteed && parent.group != self.get_current_group())
     }
 
     /// Iterates over the parent and the current package of each block, up to and including the first
@@ -285,7 +311,7 @@ impl Block {
             package.link.is_none_or(|link| parent.is_some_and(|parent| parent.is_named_by(link)))
         });
         let is_live = |package: &&Package| {
-            package.outcome.is_none() && (!package.is_stalled || package.core == core)
+            package.outcome.is_none() && (!package.is_stalled || package.group.core == core)
         };
         linked.clone().find(|package| package.is_certified()).or_else(|| linked.rfind(is_live))
     }
@@ -296,6 +322,10 @@ impl Block {
 }
 
 impl Package {
+    fn is_pending(&self) -> bool {
+        self.outcome.is_none() && !self.is_guaranteed
+    }
+
     fn is_certified(&self) -> bool {
         matches!(self.outcome, Some(Outcome::Certified(_)))
     }
