@@ -9,7 +9,7 @@ use coreguard_protocol::{
 };
 use coreguard_recovery::AddressBook;
 use coreguard_request::methods::ExchangeAddresses;
-use coreguard_runtime::{Pool, run_blocking};
+use coreguard_runtime::{sleep_approximately, Pool, run_blocking};
 use coreguard_store::StateFiles;
 use futures::{
     StreamExt,
@@ -17,7 +17,6 @@ use futures::{
     stream,
 };
 use rand::seq::IndexedRandom;
-use tokio::time::sleep;
 
 use crate::{
     chain::Peers,
@@ -61,7 +60,7 @@ impl Addresses {
             if let Some(announcement) = renewed {
                 self.push_announcement(announcement).await;
             }
-            sleep(POLL_INTERVAL).await;
+            sleep_approximately(POLL_INTERVAL).await;
             self.update_stored_anchor();
             // A network without announcements sends nothing. A peer that has none gets one here,
             // and then polls too.
@@ -87,7 +86,7 @@ impl Addresses {
         let others = || self.bootstrap_peers.iter().filter(|peer| peer.id.0 != chain.own_key);
         while others().next().is_some() {
             // The known addresses are tried first, since a configured one may be stale.
-            sleep(POLL_INTERVAL).await;
+            sleep_approximately(POLL_INTERVAL).await;
             if self.peers.count_connections().live_count < chain.parameters().quorum() {
                 let offer = self.book.get_announcement(&chain.own_key);
                 join_all(others().map(|peer| self.book.exchange_at_address(peer, offer.clone())))

@@ -11,11 +11,10 @@ use coreguard_protocol::{
     Refusal, Seed, Signature, SigningKey, Slot, ValIndex, WorkReportHash, get_guarantee_message,
     messages::{ReportSignature, TicketBody, TicketEnvelope, TicketId},
 };
-use coreguard_runtime::{Pool, run_blocking, run_durable_write};
+use coreguard_runtime::{sleep_approximately, Pool, run_blocking, run_durable_write};
 use coreguard_store::{SigningError, SigningLog};
 use coreguard_tickets::{Lottery, RingProver};
 use jam_std_common::bandersnatch::{Secret, vrf};
-use tokio::time::sleep;
 
 use crate::{
     chain::Chain,
@@ -73,7 +72,7 @@ impl Signer {
             if let Err(error) = run_blocking(Pool::Background, prune).await {
                 tracing::error!(%error, "cannot prune the signing log");
             }
-            sleep(self.chain.parameters().slot_duration()).await;
+            sleep_approximately(self.chain.parameters().slot_duration()).await;
         }
     }
 

@@ -12,7 +12,7 @@ use tokio::{
     time::Instant,
 };
 
-use crate::RateLimiter;
+use crate::{RateLimiter, ticks::start_ticks};
 
 /// The name of the executor's worker threads.
 pub const EXECUTOR_THREAD_NAME: &str = "executor";
@@ -32,7 +32,7 @@ pub fn build_executor(thread_count: NonZero<usize>) -> io::Result<Runtime> {
     if thread_count.get() > 1 {
         let mut builder = Builder::new_multi_thread();
         builder.worker_threads(thread_count.get()).thread_name(EXECUTOR_THREAD_NAME);
-        return builder.enable_all().build();
+        return builder.enable_all().build().inspect(|_| start_ticks());
     }
     let limiter = Mutex::new(WakeLimiter::new(get_max_wake_interval()));
     // Sleeping outside `epoll` keeps events from waking the thread, unless they unpark it.
@@ -43,7 +43,8 @@ pub fn build_executor(thread_count: NonZero<usize>) -> io::Result<Runtime> {
             thread::park_timeout(delay);
         }
     };
-    Builder::new_current_thread().on_thread_park(sleep_before_parking).enable_all().build()
+    let mut builder = Builder::new_current_thread();
+    builder.on_thread_park(sleep_before_parking).enable_all().build().inspect(|_| start_ticks())
 }
 
 /// Builds a single-threaded executor for a client whose work is in the future of `block_on`.

@@ -28,7 +28,7 @@ use coreguard_request::{
     Decision, Fanout,
     methods::{GetNetworkTime, GetNodeStatus},
 };
-use coreguard_runtime::{Backoff, Clock, TokioClock, run_durable_write};
+use coreguard_runtime::{sleep_approximately, Backoff, Clock, TokioClock, run_durable_write};
 use coreguard_store::{SigningLog, StateFiles};
 use parking_lot::Mutex;
 use rand::Rng;
@@ -205,7 +205,7 @@ impl TimeFloorService {
                 let (parameters, key) = (self.chain.parameters(), self.chain.own_key);
                 sleep(get_round_delay(parameters, pending_count, retry_index, key)).await;
             }
-            sleep(CLOCK_CHECK_INTERVAL).await;
+            sleep_approximately(CLOCK_CHECK_INTERVAL).await;
             self.follow_own_head();
             *self.resume_floor.lock() = self.get_proven_floor();
         }

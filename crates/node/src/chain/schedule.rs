@@ -11,7 +11,7 @@ use coreguard_protocol::{
 };
 use coreguard_recovery::{Recovery, RecoveryConfig, ScheduleFetcher};
 use coreguard_request::methods::{GetSchedule, GetScheduleRange, OfferSchedule};
-use coreguard_runtime::{Pool, run_blocking, run_durable_write};
+use coreguard_runtime::{sleep_approximately, Pool, run_blocking, run_durable_write};
 use rand::Rng;
 use tokio::time::{Instant, sleep};
 
@@ -140,7 +140,7 @@ impl ScheduleFollower {
         let chain = &self.peers.chain;
         let mut saved_end_epoch = chain.network().first_record().epochs().end;
         loop {
-            sleep(UPDATE_INTERVAL).await;
+            sleep_approximately(UPDATE_INTERVAL).await;
             if chain.schedule.end_epoch() > saved_end_epoch {
                 match self.save_schedule().await {
                     Ok(end_epoch) => saved_end_epoch = end_epoch,
@@ -165,7 +165,8 @@ impl ScheduleFollower {
             if version.replace(get_version()) != version || has_new_offer {
                 self.update_mesh();
             }
-            sleep(chain.get_time_until_next_slot(Duration::ZERO).min(UPDATE_INTERVAL)).await;
+            let until_next_slot = chain.get_time_until_next_slot(Duration::ZERO);
+            sleep_approximately(until_next_slot.min(UPDATE_INTERVAL)).await;
         }
     }
 

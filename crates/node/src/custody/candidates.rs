@@ -18,7 +18,7 @@ use coreguard_protocol::{
     messages::{GuaranteeKey, ListPosition, MAX_REQUESTED_POSITIONS},
 };
 use coreguard_request::{Decision, Fanout};
-use coreguard_runtime::{Pool, run_blocking};
+use coreguard_runtime::{sleep_approximately, Pool, run_blocking};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
@@ -184,7 +184,7 @@ impl Synchronizer {
     pub(super) async fn follow_candidates(self: Arc<Self>) {
         let candidates = &self.custody.candidates;
         loop {
-            sleep(self.chain.parameters().slot_duration() / 4).await;
+            sleep_approximately(self.chain.parameters().slot_duration() / 4).await;
             let due = candidates.select_due();
             if !due.is_empty() && !self.admit_candidates(due).await.unwrap_or(false) {
                 sleep(self.get_sweep_interval() / PAUSE_DIVISOR).await;

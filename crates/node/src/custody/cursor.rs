@@ -10,13 +10,13 @@
 use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
+use coreguard_runtime::sleep_approximately;
 use coreguard_ledger::Event;
 use coreguard_protocol::{
     Slot,
     codec::{self, Decode, Encode},
 };
 use coreguard_store::{Error, Store};
-use tokio::time::sleep;
 
 use super::{Custody, entries::record_loss, load_state};
 use crate::{migration, request::RequestError};
@@ -97,7 +97,7 @@ impl Custody {
                 tracing::error!(%path, "this path was deleted, replaced or mounted over while in use");
                 return;
             }
-            sleep(self.chain.parameters().slot_duration()).await;
+            sleep_approximately(self.chain.parameters().slot_duration()).await;
         }
     }
 }

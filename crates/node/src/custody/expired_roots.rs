@@ -11,9 +11,8 @@ use coreguard_protocol::{
     Hash, Reason, SegmentTreeRoot, Slot, codec,
     messages::{ExpiredKey, MAX_HOLDINGS},
 };
-use coreguard_runtime::{Pool, run_blocking};
+use coreguard_runtime::{sleep_approximately, Pool, run_blocking};
 use coreguard_store::Key;
-use tokio::time::sleep;
 
 use super::{Catalog, Custody, progress::load_state};
 use crate::{ledger::Ledger, request::RequestError};
@@ -69,7 +68,7 @@ impl Custody {
         let mut cursors = run_blocking(Pool::Background, load).await.unwrap_or_default();
         cursors.resize(parameters.core_count().into(), 0);
         loop {
-            sleep(parameters.slot_duration() * INDEX_INTERVAL_SLOTS).await;
+            sleep_approximately(parameters.slot_duration() * INDEX_INTERVAL_SLOTS).await;
             let head = self.chain.is_head_trusted().then(|| self.chain.get_ledger_head()).flatten();
             let Some(head) = head.filter(|head| head.retained_start > 0) else {
                 continue;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use coreguard_protocol::{Reason, Slot};
-use coreguard_runtime::{Pool, release_free_memory, run_blocking};
+use coreguard_runtime::{sleep_approximately, Pool, release_free_memory, run_blocking};
 use coreguard_store::{Error, Key, Store, StoredRecord};
 use rand::Rng;
 use tokio::time::sleep;
@@ -47,7 +47,7 @@ impl Synchronizer {
         let slot_duration = self.chain.parameters().slot_duration();
         sleep(slot_duration.mul_f64(self.chain.create_rng("maintenance").random())).await;
         for round in 1u64.. {
-            sleep(slot_duration).await;
+            sleep_approximately(slot_duration).await;
             self.custody.cache.release_encoding();
             if round % MEMORY_RELEASE_INTERVAL_SLOTS == 0 {
                 release_free_memory().await;

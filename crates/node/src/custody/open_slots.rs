@@ -3,6 +3,7 @@
 
 use std::{collections::BTreeSet, ops::Range, sync::Arc};
 
+use coreguard_runtime::sleep_approximately;
 use coreguard_ledger::Entry;
 use coreguard_protocol::{
     ChainView, DISTRIBUTION_SLOTS, PeerDetails, Reason, Slot,
@@ -10,7 +11,7 @@ use coreguard_protocol::{
 };
 use coreguard_request::Fanout;
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, };
 
 use super::{Origin, Synchronizer, adoption::COPY_BATCH_SIZE};
 use crate::{request::RequestError, timing::COPY_HEDGE_DELAY};
@@ -30,7 +31,7 @@ impl Synchronizer {
         let (mut listed_end, mut due_time, mut gap_time) = (0, Instant::now(), None);
         let start_slot = self.wait_for_agreed_slot().await;
         loop {
-            sleep(parameters.slot_duration() / 4).await;
+            sleep_approximately(parameters.slot_duration() / 4).await;
             let Some(recent_start) = progress.get_recent_start() else { continue };
             if listed_end < recent_start {
                 let wait_end = *gap_time.get_or_insert(Instant::now())

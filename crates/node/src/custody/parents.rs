@@ -15,12 +15,12 @@ use coreguard_protocol::{
     Package, Parameters, Reason, Slot, ValIndex, VerifiedGuarantee, WorkPackageHash,
 };
 use coreguard_recovery::{FetchOptions, Source};
-use coreguard_runtime::{Pool, run_blocking};
+use coreguard_runtime::{sleep_approximately, Pool, run_blocking};
 use coreguard_store::Key;
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use rangemap::RangeSet;
-use tokio::time::{sleep, timeout};
+use tokio::time::{timeout};
 
 use super::{
     Catalog, Synchronizer,
@@ -197,7 +197,7 @@ impl Synchronizer {
                     parents.unsearched_anchors.lock().insert(anchors);
                 }
             }
-            sleep(parameters.slot_duration() / 2).await;
+            sleep_approximately(parameters.slot_duration() / 2).await;
         }
     }
 
@@ -235,7 +235,7 @@ impl Synchronizer {
                     pending.push(PendingParent { attempt_count, due_slot, ..parent });
                 }
                 Ok(Some((parent, _))) => self.custody.ingest.parents.remove_pending(parent),
-                Ok(None) => sleep(poll_interval).await,
+                Ok(None) => sleep_approximately(poll_interval).await,
                 Err(_elapsed) => {}
             }
         }

@@ -4,12 +4,13 @@
 
 use std::{ops::Range, sync::Arc};
 
+use coreguard_runtime::sleep_approximately;
 use coreguard_protocol::{
     DISTRIBUTION_SLOTS, PeerDetails, Reason, Slot,
     messages::{ListPosition, ListRequest, ListResponse, MAX_LISTED_GUARANTEES},
 };
 use coreguard_request::{Decision, Fanout, methods::ListGuarantees};
-use tokio::time::{sleep, timeout};
+use tokio::time::{timeout};
 
 use super::{Origin, Synchronizer, adoption::COPY_BATCH_SIZE};
 use crate::{
@@ -49,7 +50,7 @@ impl Synchronizer {
             let slots = self.retry(|| self.extend_recent(recent.clone())).await;
             self.wait_for_inventory().await;
             progress.set_recent(recent.insert(slots).clone());
-            sleep(self.chain.parameters().slot_duration()).await;
+            sleep_approximately(self.chain.parameters().slot_duration()).await;
         }
     }
 

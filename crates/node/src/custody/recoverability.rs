@@ -18,7 +18,7 @@ use coreguard_protocol::{
     messages::{ListPosition, MAX_REQUESTED_POSITIONS},
 };
 use coreguard_request::methods::CheckShards;
-use coreguard_runtime::{Pool, run_blocking};
+use coreguard_runtime::{sleep_approximately, Pool, run_blocking};
 use futures::{StreamExt, stream};
 use tokio::time::{Instant, sleep};
 
@@ -206,7 +206,7 @@ impl Synchronizer {
         let parameters = self.chain.parameters();
         let pause = self.chain.timing.poll_query_interval * parameters.validator_count.into();
         loop {
-            sleep(parameters.slot_duration()).await;
+            sleep_approximately(parameters.slot_duration()).await;
             let slot = self.chain.get_current_slot();
             let (this, due) = (self.clone(), self.inventory.verdicts.lock().select_due());
             if due.is_empty() {

@@ -11,10 +11,10 @@ use coreguard_ledger::Status;
 use coreguard_protocol::{
     EpochIndex, GuaranteeError, Hash, Reason, Slot, VerifiedGuarantee, messages::ListPosition,
 };
-use coreguard_runtime::{Backoff, Pool, run_blocking};
+use coreguard_runtime::{sleep_approximately, Backoff, Pool, run_blocking};
 use coreguard_store::Store;
 use rangemap::RangeSet;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, };
 
 use super::{
     Custody, Synchronizer,
@@ -99,7 +99,7 @@ impl Synchronizer {
                 }
                 break;
             }
-            sleep(self.chain.parameters().slot_duration()).await;
+            sleep_approximately(self.chain.parameters().slot_duration()).await;
         }
     }
 
@@ -137,7 +137,7 @@ impl Synchronizer {
             Backoff::new(slot_duration, self.get_sweep_interval() * MAX_RETRY_INTERVAL_COUNT);
         let (mut retry_index, mut due_time, mut last_count) = (0, Instant::now(), 0);
         loop {
-            sleep(slot_duration).await;
+            sleep_approximately(slot_duration).await;
             let first = ListPosition::from_slot(self.chain.get_retained_start());
             let positions = {
                 let mut invalid = self.custody.invalid_guarantees.lock();

@@ -7,11 +7,11 @@ use std::{
     time::Duration,
 };
 
+use coreguard_runtime::sleep_approximately;
 use coreguard_ledger::{Header, Height};
 use coreguard_network::{PeerDetails, TrafficClass};
 use coreguard_protocol::{Hash, hex::to_hex};
 use coreguard_recovery::ScheduleFetcher;
-use tokio::time::sleep;
 
 use super::Ledger;
 
@@ -22,7 +22,7 @@ impl Ledger {
         let (peers, chain) = (&self.handles.peers, &self.handles.peers.chain);
         let mut rng = chain.create_rng("ledger forks");
         loop {
-            sleep(chain.parameters().slot_duration()).await;
+            sleep_approximately(chain.parameters().slot_duration()).await;
             let halt_time = self.read_state(|state| state.get_halt_time());
             if chain.now() >= halt_time.unwrap_or(Duration::MAX)
                 && let Some(peer) = peers.sample(&mut rng).next()

@@ -9,8 +9,7 @@ use coreguard_protocol::{
     codec::{self, Encode},
     list_tenures_since,
 };
-use coreguard_runtime::{Pool, run_blocking, run_durable_write};
-use tokio::time::sleep;
+use coreguard_runtime::{sleep_approximately, Pool, run_blocking, run_durable_write};
 
 use super::Ledger;
 use crate::request::RequestError;
@@ -51,7 +50,7 @@ impl Ledger {
                 tracing::debug!(%error, "cannot read the undecided entries of the predecessor");
             }
             let interval = self.read_state(State::get_block_interval);
-            sleep(interval.unwrap_or(STATE_POLL_INTERVAL).min(chain.parameters().slot_duration()))
+            sleep_approximately(interval.unwrap_or(STATE_POLL_INTERVAL).min(chain.parameters().slot_duration()))
                 .await;
         }
     }

@@ -23,6 +23,7 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
+use coreguard_runtime::sleep_approximately;
 use coreguard_ledger::{MAX_REPLY_LEN, Position, Request, Update};
 use coreguard_network::PeerDetails;
 use coreguard_protocol::{
@@ -74,7 +75,7 @@ impl Ledger {
             if chain.get_latest_epoch(current_epoch).find_validator(&chain.own_key).is_none() {
                 self.sync_signal.notify_one();
             }
-            sleep(parameters.slot_duration()).await;
+            sleep_approximately(parameters.slot_duration()).await;
         }
     }
 

@@ -7,9 +7,10 @@
 
 use std::time::Duration;
 
+use coreguard_runtime::sleep_approximately;
 use coreguard_protocol::Parameters;
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep};
 
 use super::{Urgency, reply_delay::ReplyDelay, retry::RetryBudget};
 use crate::timing::{
@@ -50,8 +51,9 @@ impl LoadMonitor {
 
     pub async fn run(&self) {
         loop {
-            let deadline = Instant::now() + LAG_SAMPLE_INTERVAL;
-            sleep_until(deadline).await;
+            let timer = sleep_approximately(LAG_SAMPLE_INTERVAL);
+            let deadline = timer.deadline();
+            timer.await;
             let is_stalled = self.is_commit_stalled();
             let lag =
                 if is_stalled { MAX_SAMPLED_LAG } else { deadline.elapsed().min(MAX_SAMPLED_LAG) };
