@@ -241,6 +241,12 @@ impl Endpoint {
         peers.iter().map(|peer| engine.get_peer_state(peer)).collect()
     }
 
+    /// Returns a number that grows whenever any peer's [`PeerState::is_connected`] or
+    /// [`PeerState::is_unreachable`] changes.
+    pub fn get_connectivity_version(&self) -> u64 {
+        self.engine.lock().get_connectivity_version()
+    }
+
     /// Returns the rate at which data can be sent to all of `peers` together. Only their paths show a
     /// slow uplink to an endpoint that sends to few peers.
     pub fn estimate_rate_mbit(&self, peers: impl IntoIterator<Item = PeerId>) -> u32 {

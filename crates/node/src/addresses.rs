@@ -9,7 +9,7 @@ use coreguard_protocol::{
 };
 use coreguard_recovery::AddressBook;
 use coreguard_request::methods::ExchangeAddresses;
-use coreguard_runtime::{sleep_approximately, Pool, run_blocking};
+use coreguard_runtime::{Pool, run_blocking, sleep_approximately};
 use coreguard_store::StateFiles;
 use futures::{
     StreamExt,

@@ -21,8 +21,7 @@ impl Node {
 
     /// Counts the connections to the current validators.
     pub fn count_connections(&self) -> RosterConnections {
-        Peers { chain: self.server.chain.clone(), endpoint: self.endpoint.clone() }
-            .count_connections()
+        Peers::new(self.server.chain.clone(), self.endpoint.clone()).count_connections()
     }
 
     /// Returns the newest few stored guarantees that match `key`. It asks no peer.
@@ -87,7 +86,7 @@ impl Node {
         peer: &PeerDetails,
         request: &RequestOf<M>,
     ) -> Option<ReplyOf<M>> {
-        let peers = Peers { chain: self.server.chain.clone(), endpoint: self.endpoint.clone() };
+        let peers = Peers::new(self.server.chain.clone(), self.endpoint.clone());
         peers.call::<M>(peer, request).await.ok()
     }
 }

@@ -175,7 +175,7 @@ impl Node {
         });
         let directory_watcher = directory.files.watch_lock();
         let (files, signing_log) = (directory.files.clone(), directory.signing_log.clone());
-        let peers = Peers { chain: chain.clone(), endpoint: endpoint.clone() };
+        let peers = Peers::new(chain.clone(), endpoint.clone());
         let time_floor_service =
             TimeFloorService::start(peers.clone(), files.clone(), floor, &supervisor);
         let bootstrap_peers = settings.bootstrap_peers.clone();

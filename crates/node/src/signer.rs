@@ -11,7 +11,7 @@ use coreguard_protocol::{
     Refusal, Seed, Signature, SigningKey, Slot, ValIndex, WorkReportHash, get_guarantee_message,
     messages::{ReportSignature, TicketBody, TicketEnvelope, TicketId},
 };
-use coreguard_runtime::{sleep_approximately, Pool, run_blocking, run_durable_write};
+use coreguard_runtime::{Pool, run_blocking, run_durable_write, sleep_approximately};
 use coreguard_store::{SigningError, SigningLog};
 use coreguard_tickets::{Lottery, RingProver};
 use jam_std_common::bandersnatch::{Secret, vrf};

@@ -129,7 +129,9 @@ impl Engine {
             Ok(connecting) => {
                 let key = self.insert_connection(connecting, path, filter, Some(id), now);
                 self.connections[key].liveness.expect_acknowledgement(0, now);
-                self.peers.entry(id.0).and_modify(|peer| peer.connection = Some(key));
+                if let Some(peer) = self.peers.get_mut(&id.0) {
+                    peer.connection = Some(key);
+                }
                 self.dialer.take_permit(key, now);
                 self.stats.dial_count += 1;
             }

@@ -8,7 +8,6 @@
 
 use std::{
     collections::VecDeque,
-    ops::Bound::{Excluded, Unbounded},
     time::{Duration, Instant},
 };
 
@@ -384,20 +383,25 @@ impl Engine {
     /// Notes an answer on the peer's connection `key`, and returns whether it was unreachable.
     pub(super) fn mark_reachable(&mut self, key: ConnectionKey, id: PeerId, now: Instant) -> bool {
         let Some(peer) = self.peers.get_mut(&id.0) else { return false };
-        (peer.answered_at, peer.rtt) = (Some(now), Some(self.connections[key].quic.rtt()));
-        if peer.is_unreachable {
+        peer.answered_at = Some(now);
+        let (was_unreachable, rtt) = (peer.is_unreachable, self.connections[key].quic.rtt());
+        if was_unreachable {
             peer.waiters.wake_all();
         }
-        std::mem::take(&mut peer.is_unreachable)
+        self.peers.update_status(&id.0, |status| {
+            (status.rtt, status.is_unreachable) = (Some(rtt), false)
+        });
+        was_unreachable
     }
 
     pub(super) fn mark_unreachable(&mut self, id: PeerId, now: Instant) {
         if let Some(peer) = self.peers.get_mut(&id.0) {
-            if !std::mem::replace(&mut peer.is_unreachable, true) {
+            if !peer.is_unreachable {
                 peer.unreachable_at = now;
             }
             peer.became_unreachable.notify_waiters();
         }
+        self.peers.update_status(&id.0, |status| status.is_unreachable = true);
         self.queue_probe(id, now);
     }
 
@@ -419,10 +423,8 @@ impl Engine {
     /// They take turns in key order, which is unrelated to their indices and locations.
     pub fn ping_silent_validators(&mut self, max_count: usize) {
         let (now, cursor) = (get_now(), self.prober.last_pinged_id.0);
-        let silent: Vec<_> = (self.peers.range((Excluded(cursor), Unbounded)))
-            .chain(self.peers.range(..=cursor))
-            .filter(|(_, peer)| peer.is_validator)
-            .filter_map(|(id, peer)| Some((PeerId(*id), peer.connection?)))
+        let silent: Vec<_> = (self.peers.list_validators_after(cursor))
+            .filter_map(|(id, peer)| Some((PeerId(id), peer.connection?)))
             .filter(|&(_, key)| self.connections[key].is_silent(now))
             .take(max_count)
             .collect();

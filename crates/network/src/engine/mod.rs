@@ -15,6 +15,7 @@ mod events;
 mod liveness;
 mod non_validators;
 mod peak_rate;
+mod peer_table;
 mod peers;
 mod reassembly;
 mod rebinding;
@@ -45,7 +46,7 @@ use self::{
     events::Reception,
     liveness::Prober,
     peak_rate::PeakRate,
-    peers::Peer,
+    peer_table::PeerTable,
     sending::Sender,
     streams::{Accepted, StreamState},
 };
@@ -80,8 +81,7 @@ pub(crate) struct Engine {
     /// Connections that may have events, packets or a new deadline.
     dirty_connections: VecDeque<ConnectionKey>,
     deadlines: Deadlines,
-    /// Validators and dialed peers.
-    peers: BTreeMap<ed25519::Public, Peer>,
+    peers: PeerTable,
     /// Addresses that are dialed in place of those in `peers`.
     address_overrides: BTreeMap<ed25519::Public, SocketAddr>,
     /// Holds a permit from the start of any dial.
@@ -127,7 +127,7 @@ impl Engine {
             incoming_handshake_count: 0,
             dirty_connections: VecDeque::new(),
             deadlines: Deadlines::default(),
-            peers: BTreeMap::new(),
+            peers: PeerTable::default(),
             address_overrides: BTreeMap::new(),
             dial_started: Arc::default(),
             dialer: Dialer::new(settings.derive_seed("coreguard dial order")),
@@ -163,20 +163,15 @@ impl Engine {
         for key in self.connections.keys().collect::<Vec<_>>() {
             self.close_connection(key, CloseReason::Shutdown, now);
         }
-        self.peers.values_mut().for_each(|peer| peer.waiters.wake_all());
+        self.peers.wake_waiters();
         self.accept_wakers.wake_all();
         self.calls.accept_wakers.wake_all();
         self.wake_driver();
     }
 
     pub fn get_stats(&self) -> EndpointStats {
-        let local_id = self.settings.get_local_id();
-        let validators = self.peers.iter().filter(|(id, p)| p.is_validator && **id != local_id.0);
-        let (mut connected_validators, mut unreachable_validators) = (0, 0);
-        for (_, peer) in validators {
-            connected_validators += usize::from(peer.get_state().is_connected);
-            unreachable_validators += usize::from(peer.is_unreachable);
-        }
+        let (connected_validators, unreachable_validators) =
+            self.peers.count_validators(&self.settings.get_local_id().0);
         EndpointStats {
             connected_validators,
             unreachable_validators,

@@ -3,87 +3,15 @@
 use std::{
     collections::BTreeSet,
     net::SocketAddr,
-    sync::Arc,
     task::{Context, Poll},
     time::{Duration, Instant},
 };
 
-use tokio::sync::Notify;
-
-use super::{ConnectionKey, Engine, Wakers, connection::CloseReason, get_now};
+use super::{ConnectionKey, Engine, connection::CloseReason, get_now, peer_table::Peer};
 use crate::{Error, PeerDetails, PeerId, PeerState, Result, Role};
 
 /// A connection that ends sooner than this after its dial is redialed at the pace of probes.
 const MIN_REDIAL_INTERVAL: Duration = Duration::from_secs(1);
-
-/// A validator, or another peer that was dialed.
-pub(super) struct Peer {
-    pub address: SocketAddr,
-    pub is_validator: bool,
-    /// The connection for new streams, possibly still handshaking.
-    pub connection: Option<ConnectionKey>,
-    /// The round-trip time of `connection`, once that is established. Callers scan all peers, and
-    /// would miss the cache at each connection.
-    pub rtt: Option<Duration>,
-    /// An established connection in the other direction, which is closed once it is idle.
-    pub spare_connection: Option<ConnectionKey>,
-    pub is_unreachable: bool,
-    /// When `is_unreachable` was last set.
-    pub unreachable_at: Instant,
-    pub became_unreachable: Arc<Notify>,
-    pub answered_at: Option<Instant>,
-    pub is_in_probe_queue: bool,
-    pub is_in_demand_queue: bool,
-    pub dialed_at: Option<Instant>,
-    /// When a caller last asked for this peer while it was not connected.
-    pub needed_at: Instant,
-    /// Callers that wait for a connection or for stream credit.
-    pub waiters: Wakers,
-}
-
-impl Peer {
-    fn new(address: SocketAddr, now: Instant) -> Self {
-        Self {
-            address,
-            is_validator: false,
-            connection: None,
-            rtt: None,
-            spare_connection: None,
-            is_unreachable: false,
-            unreachable_at: now,
-            became_unreachable: Arc::default(),
-            answered_at: None,
-            is_in_probe_queue: false,
-            is_in_demand_queue: false,
-            dialed_at: None,
-            needed_at: now,
-            waiters: Wakers::default(),
-        }
-    }
-
-    pub fn get_state(&self) -> PeerState {
-        let Self { is_unreachable, rtt, .. } = *self;
-        let answered_at = self.answered_at.map(Into::into);
-        PeerState {
-            is_connected: rtt.is_some() && !is_unreachable,
-            is_unreachable,
-            rtt,
-            answered_at,
-        }
-    }
-
-    /// Returns `address_override`, or else `address`, in the form that the endpoint's socket uses.
-    pub fn get_destination(
-        &self,
-        address_override: Option<&SocketAddr>,
-        is_socket_ipv6: bool,
-    ) -> SocketAddr {
-        match *address_override.unwrap_or(&self.address) {
-            SocketAddr::V4(v4) if is_socket_ipv6 => (v4.ip().to_ipv6_mapped(), v4.port()).into(),
-            address => address,
-        }
-    }
-}
 
 /// Returns whether JAMNP-S prefers `a` over `b` as the initiator of their connection.
 pub(super) fn is_preferred_initiator(a: &PeerId, b: &PeerId) -> bool {
@@ -98,12 +26,15 @@ impl Engine {
         }
         let now = get_now();
         let ids: BTreeSet<_> = validators.iter().map(|validator| validator.id.0).collect();
-        self.peers.iter_mut().for_each(|(id, peer)| peer.is_validator &= ids.contains(id));
+        for id in self.peers.get_validators() - &ids {
+            self.peers.update_status(&id, |status| status.is_validator = false);
+        }
         let mut added = Vec::new();
         for validator in validators {
             let address = validator.addr.into();
-            let peer = self.peers.entry(validator.id.0).or_insert_with(|| Peer::new(address, now));
-            let was_validator = std::mem::replace(&mut peer.is_validator, true);
+            let was_validator =
+                self.peers.get_or_insert(&validator.id.0, address, now).is_validator;
+            self.peers.update_status(&validator.id.0, |status| status.is_validator = true);
             if self.update_address(validator.id, address, now) || !was_validator {
                 added.push(validator.id);
             }
@@ -155,9 +86,10 @@ impl Engine {
 
     fn abandon_old_address(&mut self, id: PeerId, now: Instant) {
         let Some(peer) = self.peers.get_mut(&id.0) else { return };
-        let was_unreachable = std::mem::take(&mut peer.is_unreachable);
+        let (was_unreachable, connection) = (peer.is_unreachable, peer.connection);
         peer.dialed_at = None;
-        if let Some(key) = peer.connection
+        self.peers.update_status(&id.0, |status| status.is_unreachable = false);
+        if let Some(key) = connection
             && (was_unreachable || !self.connections[key].is_established)
         {
             self.close_connection(key, CloseReason::Replaced, now);
@@ -188,7 +120,7 @@ impl Engine {
         if is_new_request && !self.is_validator(&details.id) {
             self.update_address(details.id, address, now);
         }
-        let peer = self.peers.entry(details.id.0).or_insert_with(|| Peer::new(address, now));
+        let peer = self.peers.get_or_insert(&details.id.0, address, now);
         peer.needed_at = now;
         if peer.is_unreachable {
             let connection = peer.connection.map(|key| &self.connections[key]);
@@ -209,8 +141,12 @@ impl Engine {
     }
 
     pub fn list_unreachable_peers(&self) -> Vec<(PeerId, tokio::time::Instant)> {
-        let peers = self.peers.iter().filter(|(_, peer)| peer.is_unreachable);
-        peers.map(|(id, peer)| (PeerId(*id), peer.unreachable_at.into())).collect()
+        let peers = self.peers.list_unreachable();
+        peers.map(|(id, peer)| (PeerId(id), peer.unreachable_at.into())).collect()
+    }
+
+    pub fn get_connectivity_version(&self) -> u64 {
+        self.peers.get_version()
     }
 
     /// Returns the bytes per second of the path to `id`, if it is connected and reachable.
@@ -285,7 +221,9 @@ impl Engine {
                 // acknowledged, and `prefer_connection` makes both sides agree.
                 previous.send_ping(now);
                 self.mark_dirty(previous_key);
-                self.peers.entry(id.0).and_modify(|p| p.spare_connection = Some(previous_key));
+                if let Some(peer) = self.peers.get_mut(&id.0) {
+                    peer.spare_connection = Some(previous_key);
+                }
             } else {
                 // Either the peer has given it up, or it is a dial that carries no streams yet.
                 self.close_connection(previous_key, CloseReason::Replaced, now);
@@ -319,23 +257,26 @@ impl Engine {
             return;
         }
         peer.connection = peer.spare_connection.take();
-        // A spare connection is established.
-        peer.rtt = peer.connection.map(|key| self.connections[key].quic.rtt());
         peer.waiters.wake_all();
+        let (successor, is_validator, dialed_at) =
+            (peer.connection, peer.is_validator, peer.dialed_at);
+        // A spare connection is established.
+        let rtt = successor.map(|key| self.connections[key].quic.rtt());
+        self.peers.update_status(&id.0, |status| status.rtt = rtt);
         if self.is_closed {
             return;
         }
-        if let Some(successor_key) = peer.connection {
+        if let Some(successor_key) = successor {
             self.connections[successor_key].send_ping(now);
             self.mark_dirty(successor_key);
         } else if is_unusable {
             self.mark_unreachable(id, now);
-        } else if !peer.is_validator {
+        } else if !is_validator {
             self.peers.remove(&id.0);
         } else {
             // A stateless reset proves that the peer is back.
-            peer.is_unreachable = false;
-            if peer.dialed_at.is_some_and(|dialed_at| now < dialed_at + MIN_REDIAL_INTERVAL) {
+            self.peers.update_status(&id.0, |status| status.is_unreachable = false);
+            if dialed_at.is_some_and(|dialed_at| now < dialed_at + MIN_REDIAL_INTERVAL) {
                 self.queue_probe(id, now);
             } else {
                 self.queue_mesh_dials(vec![id], now);

@@ -83,7 +83,9 @@ impl Engine {
         let batch_id = is_eligible.then(|| connection.open_batch_stream(get_now())).flatten();
         self.stats.opened_batch_streams += u64::from(batch_id.is_some());
         let Some(id) = batch_id.or_else(|| connection.quic.streams().open(Dir::Bi)) else {
-            self.peers.entry(peer.id.0).and_modify(|peer| peer.waiters.register(context.waker()));
+            if let Some(peer) = self.peers.get_mut(&peer.id.0) {
+                peer.waiters.register(context.waker());
+            }
             // No stream may be open to notice that the peer has died.
             self.connections[key].send_ping(get_now());
             self.mark_dirty(key);

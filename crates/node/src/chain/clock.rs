@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use coreguard_protocol::{ChainView, MAX_CLOCK_SKEW, PeerDetails, Public};
 use coreguard_request::{Decision, Fanout, methods::GetNodeStatus};
-use coreguard_runtime::{sleep_approximately, Backoff, TokioClock};
+use coreguard_runtime::{Backoff, TokioClock, sleep_approximately};
 use rand::Rng;
 use tokio::time::{Instant, sleep};
 
@@ -45,8 +45,12 @@ impl ClockChecker {
             let interval = self.chain.parameters().slot_duration();
             let is_schedule_behind =
                 self.chain.get_epoch_at(self.chain.get_current_slot().saturating_add(1)).is_none();
-            sleep_approximately(if is_schedule_behind { interval.min(MAX_CLOCK_RETRY_DELAY) } else { interval })
-                .await;
+            sleep_approximately(if is_schedule_behind {
+                interval.min(MAX_CLOCK_RETRY_DELAY)
+            } else {
+                interval
+            })
+            .await;
             if let Some(peer) = self.peers.sample(&mut rng).next() {
                 match self.compare_with(&peer).await {
                     Some(true) => disagreement_count = 0,

@@ -28,7 +28,7 @@ use coreguard_request::{
     Decision, Fanout,
     methods::{GetNetworkTime, GetNodeStatus},
 };
-use coreguard_runtime::{sleep_approximately, Backoff, Clock, TokioClock, run_durable_write};
+use coreguard_runtime::{Backoff, Clock, TokioClock, run_durable_write, sleep_approximately};
 use coreguard_store::{SigningLog, StateFiles};
 use parking_lot::Mutex;
 use rand::Rng;

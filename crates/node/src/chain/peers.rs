@@ -3,12 +3,13 @@
 use std::{future::ready, sync::Arc};
 
 use coreguard_network::{Endpoint, PeerState, TrafficClass};
-use coreguard_protocol::{ChainView, PeerDetails, PeerId, ValIndex, Validator};
+use coreguard_protocol::{ChainView, Epoch, EpochIndex, PeerDetails, PeerId, ValIndex, Validator};
 use coreguard_request::{
     Method, ReplyOf, RequestOf, call,
     methods::{GetNodeStatus, ListDisconnectedPeers},
 };
 use futures::{StreamExt, stream};
+use parking_lot::Mutex;
 use rand::{Rng, seq::SliceRandom};
 use tokio::time::timeout;
 
@@ -33,9 +34,17 @@ pub struct RosterConnections {
 pub struct Peers {
     pub chain: Arc<Chain>,
     pub endpoint: Endpoint,
+    /// The last result of [`Self::count_connections`], with its epoch and connectivity version.
+    cached_connections: Arc<Mutex<Option<CachedConnections>>>,
 }
 
+type CachedConnections = ((EpochIndex, u64), RosterConnections);
+
 impl Peers {
+    pub fn new(chain: Arc<Chain>, endpoint: Endpoint) -> Self {
+        Self { chain, endpoint, cached_connections: Arc::default() }
+    }
+
     /// Iterates in random order over the other validators that are connected now.
     ///
     /// They are those of the current epoch, or of the newest record if the schedule is behind.
@@ -55,14 +64,16 @@ impl Peers {
         )
     }
 
-    /// Returns the state of each other current validator. The mesh also has the keys of the adjacent
-    /// epochs, with which an index would count twice.
-    fn list_roster_states(&self) -> Vec<(ValIndex, PeerState)> {
+    fn get_current_epoch(&self) -> Arc<Epoch> {
         let chain = &self.chain;
-        let epoch =
-            chain.get_latest_epoch(chain.parameters().get_epoch_index(chain.get_current_slot()));
+        chain.get_latest_epoch(chain.parameters().get_epoch_index(chain.get_current_slot()))
+    }
+
+    /// Returns the state of each other validator of `epoch`. The mesh also has the keys of the adjacent
+    /// epochs, with which an index would count twice.
+    fn list_roster_states(&self, epoch: &Epoch) -> Vec<(ValIndex, PeerState)> {
         let (indices, ids): (Vec<ValIndex>, Vec<_>) = ((0..).zip(&epoch.roster().validators))
-            .filter(|(_, validator)| validator.ed25519 != chain.own_key)
+            .filter(|(_, validator)| validator.ed25519 != self.chain.own_key)
             .map(|(index, validator)| (index, PeerId(validator.ed25519)))
             .unzip();
         indices.into_iter().zip(self.endpoint.list_peer_states(&ids)).collect()
@@ -70,7 +81,18 @@ impl Peers {
 
     /// Counts the connections to the current validators.
     pub fn count_connections(&self) -> RosterConnections {
-        let states = self.list_roster_states();
+        // The version is read first, so a change during the scan makes the next call repeat it.
+        let epoch = self.get_current_epoch();
+        let key = (epoch.index(), self.endpoint.get_connectivity_version());
+        let cached = self.cached_connections.lock().filter(|(cached_key, _)| *cached_key == key);
+        let connections =
+            cached.map_or_else(|| self.scan_connections(&epoch), |(_, counts)| counts);
+        *self.cached_connections.lock() = Some((key, connections));
+        connections
+    }
+
+    fn scan_connections(&self, epoch: &Epoch) -> RosterConnections {
+        let states = self.list_roster_states(epoch);
         let own_count = usize::from(self.chain.parameters().validator_count) - states.len();
         let connected_count = states.iter().filter(|(_, state)| state.is_connected).count();
         RosterConnections {
@@ -86,7 +108,7 @@ impl Peers {
         mut call: Call<'_, ListDisconnectedPeers>,
     ) -> Result<(), RequestError> {
         call.receive().await?;
-        let indices = (self.list_roster_states().into_iter())
+        let indices = (self.list_roster_states(&self.get_current_epoch()).into_iter())
             .filter_map(|(index, state)| (!state.is_connected).then_some(index))
             .collect();
         call.reply(&indices).await

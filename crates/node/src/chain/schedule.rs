@@ -11,7 +11,7 @@ use coreguard_protocol::{
 };
 use coreguard_recovery::{Recovery, RecoveryConfig, ScheduleFetcher};
 use coreguard_request::methods::{GetSchedule, GetScheduleRange, OfferSchedule};
-use coreguard_runtime::{sleep_approximately, Pool, run_blocking, run_durable_write};
+use coreguard_runtime::{Pool, run_blocking, run_durable_write, sleep_approximately};
 use rand::Rng;
 use tokio::time::{Instant, sleep};
 
@@ -49,7 +49,7 @@ impl ScheduleFollower {
         time_floor_service: Arc<TimeFloorService>,
         supervisor: &Supervisor,
     ) -> Arc<Self> {
-        let Peers { chain, endpoint } = peers.clone();
+        let Peers { chain, endpoint, .. } = peers.clone();
         let (schedule, seed) = (chain.schedule.clone(), chain.create_rng("records").random());
         let config = RecoveryConfig { seed, ..Default::default() };
         let create_budget = || MemoryBudget::new(MAX_RECORD_LIST_LEN, MAX_RECORD_LIST_LEN);
@@ -176,7 +176,7 @@ impl ScheduleFollower {
 
     /// Returns the validators of the previous, current and next epochs, which JAMNP-S connects.
     fn list_mesh_peers(&self) -> BTreeMap<Public, PeerDetails> {
-        let Peers { chain, endpoint } = &self.peers;
+        let Peers { chain, endpoint, .. } = &self.peers;
         let current = chain.get_epoch_at(chain.get_current_slot());
         let mut rosters: Vec<_> =
             chain.get_adjacent_epochs().map(|epoch| epoch.roster().clone()).collect();

@@ -8,7 +8,7 @@ use std::{sync::Arc, time::Duration};
 use coreguard_ledger::Header;
 use coreguard_protocol::{ChainView, EpochIndex, MAX_CLOCK_SKEW, PeerDetails, Schedule};
 use coreguard_recovery::ScheduleFetcher;
-use coreguard_runtime::{sleep_approximately, Backoff, Pool, run_blocking, run_durable_write};
+use coreguard_runtime::{Backoff, Pool, run_blocking, run_durable_write, sleep_approximately};
 use futures::future::join_all;
 use rand::{Rng, seq::IndexedRandom};
 use tokio::{

@@ -18,7 +18,7 @@ use coreguard_protocol::{
     messages::{GuaranteeKey, ListPosition, MAX_REQUESTED_POSITIONS},
 };
 use coreguard_request::{Decision, Fanout};
-use coreguard_runtime::{sleep_approximately, Pool, run_blocking};
+use coreguard_runtime::{Pool, run_blocking, sleep_approximately};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 

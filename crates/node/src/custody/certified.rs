@@ -5,10 +5,10 @@ use std::{collections::BTreeMap, mem, ops::Range, sync::Arc};
 
 use coreguard_ledger::{CoreSummary, Entry, Event, EventKind, State, Status};
 use coreguard_protocol::{CoreIndex, Hash, Slot, messages::ListPosition};
-use coreguard_runtime::{sleep_approximately, Pool, run_blocking};
+use coreguard_runtime::{Pool, run_blocking, sleep_approximately};
 use rand::Rng;
 use rangemap::RangeSet;
-use tokio::time::{Instant, };
+use tokio::time::Instant;
 
 use super::{
     Origin, Synchronizer,
@@ -85,7 +85,10 @@ impl Synchronizer {
             }
             match has_backlog {
                 true => self.load.pace_background(1).await,
-                false => sleep_approximately(self.chain.parameters().slot_duration() / STEPS_PER_SLOT).await,
+                false => {
+                    sleep_approximately(self.chain.parameters().slot_duration() / STEPS_PER_SLOT)
+                        .await
+                }
             }
         }
     }

@@ -10,12 +10,12 @@
 use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
-use coreguard_runtime::sleep_approximately;
 use coreguard_ledger::Event;
 use coreguard_protocol::{
     Slot,
     codec::{self, Decode, Encode},
 };
+use coreguard_runtime::sleep_approximately;
 use coreguard_store::{Error, Store};
 
 use super::{Custody, entries::record_loss, load_state};

@@ -11,7 +11,7 @@ use coreguard_protocol::{
     Hash, Reason, SegmentTreeRoot, Slot, codec,
     messages::{ExpiredKey, MAX_HOLDINGS},
 };
-use coreguard_runtime::{sleep_approximately, Pool, run_blocking};
+use coreguard_runtime::{Pool, run_blocking, sleep_approximately};
 use coreguard_store::Key;
 
 use super::{Catalog, Custody, progress::load_state};

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use coreguard_protocol::{Reason, Slot};
-use coreguard_runtime::{sleep_approximately, Pool, release_free_memory, run_blocking};
+use coreguard_runtime::{Pool, release_free_memory, run_blocking, sleep_approximately};
 use coreguard_store::{Error, Key, Store, StoredRecord};
 use rand::Rng;
 use tokio::time::sleep;

@@ -3,15 +3,15 @@
 
 use std::{collections::BTreeSet, ops::Range, sync::Arc};
 
-use coreguard_runtime::sleep_approximately;
 use coreguard_ledger::Entry;
 use coreguard_protocol::{
     ChainView, DISTRIBUTION_SLOTS, PeerDetails, Reason, Slot,
     messages::{ListPosition, MAX_REQUESTED_POSITIONS},
 };
 use coreguard_request::Fanout;
+use coreguard_runtime::sleep_approximately;
 use parking_lot::Mutex;
-use tokio::time::{Instant, };
+use tokio::time::Instant;
 
 use super::{Origin, Synchronizer, adoption::COPY_BATCH_SIZE};
 use crate::{request::RequestError, timing::COPY_HEDGE_DELAY};

@@ -15,12 +15,12 @@ use coreguard_protocol::{
     Package, Parameters, Reason, Slot, ValIndex, VerifiedGuarantee, WorkPackageHash,
 };
 use coreguard_recovery::{FetchOptions, Source};
-use coreguard_runtime::{sleep_approximately, Pool, run_blocking};
+use coreguard_runtime::{Pool, run_blocking, sleep_approximately};
 use coreguard_store::Key;
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use rangemap::RangeSet;
-use tokio::time::{timeout};
+use tokio::time::timeout;
 
 use super::{
     Catalog, Synchronizer,

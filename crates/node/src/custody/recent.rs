@@ -4,13 +4,13 @@
 
 use std::{ops::Range, sync::Arc};
 
-use coreguard_runtime::sleep_approximately;
 use coreguard_protocol::{
     DISTRIBUTION_SLOTS, PeerDetails, Reason, Slot,
     messages::{ListPosition, ListRequest, ListResponse, MAX_LISTED_GUARANTEES},
 };
 use coreguard_request::{Decision, Fanout, methods::ListGuarantees};
-use tokio::time::{timeout};
+use coreguard_runtime::sleep_approximately;
+use tokio::time::timeout;
 
 use super::{Origin, Synchronizer, adoption::COPY_BATCH_SIZE};
 use crate::{

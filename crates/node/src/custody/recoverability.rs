@@ -18,7 +18,7 @@ use coreguard_protocol::{
     messages::{ListPosition, MAX_REQUESTED_POSITIONS},
 };
 use coreguard_request::methods::CheckShards;
-use coreguard_runtime::{sleep_approximately, Pool, run_blocking};
+use coreguard_runtime::{Pool, run_blocking, sleep_approximately};
 use futures::{StreamExt, stream};
 use tokio::time::{Instant, sleep};
 

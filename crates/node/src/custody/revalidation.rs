@@ -11,10 +11,10 @@ use coreguard_ledger::Status;
 use coreguard_protocol::{
     EpochIndex, GuaranteeError, Hash, Reason, Slot, VerifiedGuarantee, messages::ListPosition,
 };
-use coreguard_runtime::{sleep_approximately, Backoff, Pool, run_blocking};
+use coreguard_runtime::{Backoff, Pool, run_blocking, sleep_approximately};
 use coreguard_store::Store;
 use rangemap::RangeSet;
-use tokio::time::{Instant, };
+use tokio::time::Instant;
 
 use super::{
     Custody, Synchronizer,

@@ -104,7 +104,7 @@ impl Admission {
             || Mutex::new(AdmissionRates::new(handles.chain.timing.slot, Instant::now()));
         Self {
             chain: handles.chain.clone(),
-            peers: Peers { chain: handles.chain.clone(), endpoint: handles.endpoint.clone() },
+            peers: Peers::new(handles.chain.clone(), handles.endpoint.clone()),
             signer: handles.signer.clone(),
             refiner: handles.refiner.clone(),
             load: handles.load.clone(),

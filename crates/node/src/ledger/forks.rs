@@ -7,11 +7,11 @@ use std::{
     time::Duration,
 };
 
-use coreguard_runtime::sleep_approximately;
 use coreguard_ledger::{Header, Height};
 use coreguard_network::{PeerDetails, TrafficClass};
 use coreguard_protocol::{Hash, hex::to_hex};
 use coreguard_recovery::ScheduleFetcher;
+use coreguard_runtime::sleep_approximately;
 
 use super::Ledger;
 

@@ -9,7 +9,7 @@ use coreguard_protocol::{
     codec::{self, Encode},
     list_tenures_since,
 };
-use coreguard_runtime::{sleep_approximately, Pool, run_blocking, run_durable_write};
+use coreguard_runtime::{Pool, run_blocking, run_durable_write, sleep_approximately};
 
 use super::Ledger;
 use crate::request::RequestError;
@@ -50,8 +50,10 @@ impl Ledger {
                 tracing::debug!(%error, "cannot read the undecided entries of the predecessor");
             }
             let interval = self.read_state(State::get_block_interval);
-            sleep_approximately(interval.unwrap_or(STATE_POLL_INTERVAL).min(chain.parameters().slot_duration()))
-                .await;
+            sleep_approximately(
+                interval.unwrap_or(STATE_POLL_INTERVAL).min(chain.parameters().slot_duration()),
+            )
+            .await;
         }
     }
 

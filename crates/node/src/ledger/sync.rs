@@ -23,12 +23,12 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use coreguard_runtime::sleep_approximately;
 use coreguard_ledger::{MAX_REPLY_LEN, Position, Request, Update};
 use coreguard_network::PeerDetails;
 use coreguard_protocol::{
     ChainView, Public, Reason, Slot, Tenure, Validator, messages::MAX_SMALL_MESSAGE_LEN,
 };
+use coreguard_runtime::sleep_approximately;
 use futures::{StreamExt, future::join4, stream};
 use rand::seq::{IteratorRandom, SliceRandom};
 use tokio::time::{Instant, sleep, timeout};

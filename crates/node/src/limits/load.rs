@@ -7,8 +7,8 @@
 
 use std::time::Duration;
 
-use coreguard_runtime::sleep_approximately;
 use coreguard_protocol::Parameters;
+use coreguard_runtime::sleep_approximately;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 

@@ -63,7 +63,7 @@ pub struct Repair {
 impl Repair {
     pub fn start(
         backlog: Backlog,
-        Peers { chain, endpoint }: Peers,
+        Peers { chain, endpoint, .. }: Peers,
         load: Arc<LoadMonitor>,
         settings: Arc<Settings>,
         supervisor: &Supervisor,
