@@ -36,9 +36,10 @@ pub const MIN_COPY_LAG: Duration = Duration::from_millis(50);
 pub const MIN_TAKEOVER_DELAY: Duration = Duration::from_millis(200);
 /// The transfer time of one batch of early takeovers, which a guarantee can no longer stop.
 pub const TAKEOVER_BATCH_DURATION: Duration = Duration::from_millis(20);
-/// How often a scatter reads which validators are unreachable, before its quorum and after it.
+/// How often a scatter reads which validators are unreachable.
 pub const REACHABILITY_INTERVAL: Duration = Duration::from_millis(100);
-pub const LINGER_REACHABILITY_INTERVAL: Duration = Duration::from_millis(500);
+/// The same after its quorum, and with relays, which reach the members of their rows themselves.
+pub const LONG_REACHABILITY_INTERVAL: Duration = Duration::from_millis(500);
 /// A poll of a scatter's plan visits every validator, and only decides on retries and takeovers.
 pub const MIN_PLAN_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// Replaces a longer `push_retry_delay` for a small shard that the quorum may need.

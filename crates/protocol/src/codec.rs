@@ -4,7 +4,7 @@
 //! function here rejects input that does not re-encode to the same bytes.
 
 use bytes::Bytes;
-use jam_codec::{Compact, Input};
+use jam_codec::{Compact, Input, Output};
 pub use jam_codec::{Decode, Encode};
 
 /// Why bytes were rejected.
@@ -21,12 +21,26 @@ pub enum DecodeError {
     TrailingBytes(usize),
 }
 
+/// Compares an encoding with given bytes, without allocating it.
+struct Comparison<'a> {
+    /// The bytes that the encoding has yet to match, or `None` after a difference.
+    remainder: Option<&'a [u8]>,
+}
+
+impl Output for Comparison<'_> {
+    fn write(&mut self, bytes: &[u8]) {
+        self.remainder = self.remainder.and_then(|remainder| remainder.strip_prefix(bytes));
+    }
+}
+
 /// Decodes one value from the start of `input` and advances `input` past it.
 pub fn decode_prefix<T: Decode + Encode>(input: &mut &[u8]) -> Result<T, DecodeError> {
     let original = *input;
     let value = T::decode(input).map_err(|error| DecodeError::Invalid(error.to_string()))?;
     let consumed = &original[..original.len() - input.len()];
-    if value.using_encoded(|canonical| canonical != consumed) {
+    let mut comparison = Comparison { remainder: Some(consumed) };
+    value.encode_to(&mut comparison);
+    if !comparison.remainder.is_some_and(<[u8]>::is_empty) {
         return Err(DecodeError::NonCanonical);
     }
     Ok(value)

@@ -21,7 +21,7 @@ pub use errors::format_error;
 pub use executor::{EXECUTOR_THREAD_NAME, build_client_executor, build_executor};
 pub use rate_limiter::RateLimiter;
 pub use reading::{read_limited, read_limited_text};
-pub use ticks::sleep_approximately;
+pub use ticks::{advance_deadline, get_approximate_deadline, sleep_approximately};
 pub use user_input::{UnexpandedPath, check_expanded, format_unreadable_path, mask_secrets};
 pub use workers::{
     LatencyModel, PausablePool, Pool, enable_inline_execution,

@@ -8,8 +8,10 @@ use std::{sync::OnceLock, time::Duration};
 
 use tokio::time::{Instant, Sleep, sleep_until};
 
-/// A multiple of the 64 ms that the lowest level of Tokio's timer wheel covers.
-const TICK_INTERVAL: Duration = Duration::from_millis(384);
+/// The time that the lowest level of Tokio's timer wheel covers. A timer at a multiple of it costs
+/// one wake-up.
+const WHEEL_PERIOD: Duration = Duration::from_millis(64);
+const TICK_INTERVAL: Duration = WHEEL_PERIOD.saturating_mul(6);
 /// Tokio rounds a deadline up to a whole millisecond from the creation of its runtime.
 const ROUNDING_MARGIN: Duration = Duration::from_micros(500);
 
@@ -21,19 +23,32 @@ pub(crate) fn start_ticks() {
     FIRST_TICK.get_or_init(|| now.checked_sub(ROUNDING_MARGIN).unwrap_or(now));
 }
 
-/// Sleeps for `duration`, give or take 192 ms. The sleep is exact if `duration` is below 384 ms, or
-/// if the process has not called [`build_executor`](crate::build_executor).
+/// Sleeps until [`get_approximate_deadline`].
 pub fn sleep_approximately(duration: Duration) -> Sleep {
+    sleep_until(get_approximate_deadline(duration))
+}
+
+/// Returns the tick that is within 192 ms of the time `duration` from now. The result is exact if
+/// `duration` is below 384 ms, or if the process has not called [`crate::build_executor`].
+pub fn get_approximate_deadline(duration: Duration) -> Instant {
     let deadline = Instant::now() + duration;
-    sleep_until(match FIRST_TICK.get() {
+    match FIRST_TICK.get() {
         Some(&first_tick) if duration >= TICK_INTERVAL => find_nearest_tick(first_tick, deadline),
         _ => deadline,
-    })
+    }
+}
+
+/// Returns a time less than 64 ms before `deadline` at which a timer costs only one wake-up.
+pub fn advance_deadline(deadline: Instant) -> Instant {
+    FIRST_TICK.get().map_or(deadline, |&first_tick| round_down(deadline, first_tick, WHEEL_PERIOD))
 }
 
 fn find_nearest_tick(first_tick: Instant, deadline: Instant) -> Instant {
-    let latest = deadline + TICK_INTERVAL / 2;
-    latest - Duration::from_nanos_u128((latest - first_tick).as_nanos() % TICK_INTERVAL.as_nanos())
+    round_down(deadline + TICK_INTERVAL / 2, first_tick, TICK_INTERVAL)
+}
+
+fn round_down(time: Instant, origin: Instant, period: Duration) -> Instant {
+    time - Duration::from_nanos_u128((time - origin).as_nanos() % period.as_nanos())
 }
 
 #[cfg(test)]

@@ -5,9 +5,12 @@ use std::{
     time::{Duration, Instant},
 };
 
+use coreguard_runtime::advance_deadline;
+
 use super::ConnectionKey;
 
-/// How long a deferrable deadline waits for a wake-up that has another cause.
+/// How long a deferrable deadline waits for a wake-up that has another cause. It exceeds what
+/// [`advance_deadline`] subtracts.
 const MAX_DEFERRAL: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -54,7 +57,8 @@ impl Deadlines {
     pub fn get_wake_time(&self) -> Option<Instant> {
         let get_first_wake_time = |is_deferrable| {
             let &(due_at, _) = self.0[usize::from(is_deferrable)].first()?;
-            Some(Deadline { due_at, is_deferrable }.get_wake_time())
+            let wake_time = Deadline { due_at, is_deferrable }.get_wake_time();
+            Some(if is_deferrable { advance_deadline(wake_time.into()).into() } else { wake_time })
         };
         [false, true].into_iter().filter_map(get_first_wake_time).min()
     }

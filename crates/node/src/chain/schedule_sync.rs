@@ -8,13 +8,12 @@ use std::{sync::Arc, time::Duration};
 use coreguard_ledger::Header;
 use coreguard_protocol::{ChainView, EpochIndex, MAX_CLOCK_SKEW, PeerDetails, Schedule};
 use coreguard_recovery::ScheduleFetcher;
-use coreguard_runtime::{Backoff, Pool, run_blocking, run_durable_write, sleep_approximately};
+use coreguard_runtime::{
+    Backoff, Pool, get_approximate_deadline, run_blocking, run_durable_write, sleep_approximately,
+};
 use futures::future::join_all;
 use rand::{Rng, seq::IndexedRandom};
-use tokio::{
-    sync::watch,
-    time::{sleep, timeout},
-};
+use tokio::{sync::watch, time::timeout_at};
 
 use super::{Chain, ScheduleFollower, TimeFloorService};
 use crate::timing::CLOCK_CHECK_INTERVAL;
@@ -46,7 +45,8 @@ impl ScheduleFollower {
     pub(super) async fn follow_claims(self: Arc<Self>) {
         let (chain, mut claims) = (&self.peers.chain, self.peers.chain.claim.subscribe());
         loop {
-            let is_claimed = timeout(CLOCK_CHECK_INTERVAL, claims.changed()).await.is_ok();
+            let deadline = get_approximate_deadline(CLOCK_CHECK_INTERVAL);
+            let is_claimed = timeout_at(deadline, claims.changed()).await.is_ok();
             let claim = claims.borrow_and_update().clone().filter(|_| is_claimed);
             if let Some((peer, end_epoch)) = claim {
                 self.recovery.fetch_named_records(&self.get_fetcher(), &peer, 0..end_epoch).await;
@@ -103,7 +103,7 @@ impl ScheduleFollower {
         // The hash of the last head that has matched, and the end of the schedule when one last did not.
         let (mut checked_hash, mut unmatched_end) = (None, None);
         loop {
-            sleep(HEAD_BACKOFF.get_delay(retry_index, chain.own_key)).await;
+            sleep_approximately(HEAD_BACKOFF.get_delay(retry_index, chain.own_key)).await;
             let mut heads = Vec::from_iter(chain.get_ledger_head());
             let is_current = chain.ledger.with_holdings(|holdings, state| {
                 holdings.is_head_confirmed() && chain.now() < state.get_halt_time()

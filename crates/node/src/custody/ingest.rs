@@ -200,6 +200,11 @@ impl Committer {
             let job = run_blocking(Pool::Short, move || (self.commit(arrivals), self));
             let outcomes;
             (outcomes, self) = load.monitor_commit(job).await;
+            // From the pool's thread, each event would wake the executor.
+            for Stored { guarantee, shard_index } in outcomes.iter().flatten().flatten() {
+                let (guarantee, has_shard) = (guarantee.clone(), shard_index.is_some());
+                self.events.emit(Event::Stored { guarantee, has_shard });
+            }
             for (reply, outcomes) in replies.into_iter().zip(outcomes) {
                 // The records stay stored if their sender has gone.
                 let _ = reply.send(outcomes);
@@ -228,12 +233,8 @@ impl Committer {
             {
                 self.chain.add_held_entry(guarantee);
             }
-            match durability {
-                Ok(()) => self.events.emit(Event::Stored {
-                    guarantee: guarantee.clone(),
-                    has_shard: shard_index.is_some(),
-                }),
-                Err(error) => *outcome = Err(error),
+            if let Err(error) = durability {
+                *outcome = Err(error);
             }
         }
         outcomes

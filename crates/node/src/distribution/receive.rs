@@ -6,7 +6,7 @@ use bytes::Bytes;
 use coreguard_coding::{HashedBundleShard, Shard, restore_overlap};
 use coreguard_protocol::{
     Assurance, ChainView, CoreIndex, MAX_CLOCK_SKEW, Public, Reason, ReportGuarantee,
-    WorkReportHash, codec, get_commitment, is_within_limits,
+    WorkReportHash, get_commitment, is_within_limits,
     messages::{
         EarlyShardHeader, MAX_BATCH_LEN, MAX_BATCHED_SHARDS, MAX_GUARANTEE_LEN,
         MAX_JUSTIFICATION_LEN, MAX_SMALL_MESSAGE_LEN, ShardParts,
@@ -164,9 +164,9 @@ impl Assurer {
     /// Stores the guarantees and shards of a CE 213 message, and returns the assurances of the valid ones.
     pub async fn assure_batch(
         &self,
-        message: &[u8],
+        message: &Bytes,
     ) -> Result<Vec<(WorkReportHash, Assurance)>, RequestError> {
-        let batch: Vec<(ReportGuarantee, ShardParts)> = codec::decode_sequence(message)?;
+        let batch = ShardParts::split_batch(message)?;
         if batch.len() > MAX_BATCHED_SHARDS {
             return Err(Reason::Oversize.into());
         }

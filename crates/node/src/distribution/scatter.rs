@@ -5,6 +5,7 @@ use std::{pin::pin, sync::Arc, time::Duration};
 use coreguard_coding::EncodedPackage;
 use coreguard_network::TrafficClass;
 use coreguard_protocol::{ChainView, Group, Reason, ValIndex, VerifiedGuarantee};
+use coreguard_runtime::get_approximate_deadline;
 use tokio::time::{Instant, sleep_until};
 
 use super::{
@@ -20,7 +21,7 @@ use super::{
 use crate::{
     limits::{LoadMonitor, Urgency},
     timing::{
-        HEALTHY_DIRECT_TIME, LINGER_REACHABILITY_INTERVAL, MIN_PLAN_POLL_INTERVAL,
+        HEALTHY_DIRECT_TIME, LONG_REACHABILITY_INTERVAL, MIN_PLAN_POLL_INTERVAL,
         REACHABILITY_INTERVAL,
     },
 };
@@ -155,10 +156,10 @@ impl Distributor {
             let now = Instant::now();
             if now >= next_read {
                 reachability = read_reachability();
-                next_read = now
-                    + plan
-                        .quorum_instant()
-                        .map_or(REACHABILITY_INTERVAL, |_| LINGER_REACHABILITY_INTERVAL);
+                next_read = match plan.quorum_instant() {
+                    None if !is_relayed => now + REACHABILITY_INTERVAL,
+                    _ => get_approximate_deadline(LONG_REACHABILITY_INTERVAL),
+                };
             }
             let presences = list_presences(group, &*group_view.borrow_and_update(), &reachability);
             let actions = plan.poll(
@@ -200,7 +201,8 @@ impl Distributor {
             actions.obsolete_targets.into_iter().for_each(|index| deliveries.abort(index));
 
             // Assurances reach the collector at once, but one poll serves all that arrive meanwhile.
-            let earliest_poll = now + MIN_PLAN_POLL_INTERVAL;
+            // Relays send few replies, and a poll costs less than a timer's wake-up.
+            let earliest_poll = if is_relayed { now } else { now + MIN_PLAN_POLL_INTERVAL };
             let mut next_poll = actions.timeout.unwrap_or(deadline).min(deadline).min(next_read);
             let mut timer = pin!(sleep_until(next_poll));
             loop {

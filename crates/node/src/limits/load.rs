@@ -8,9 +8,9 @@
 use std::time::Duration;
 
 use coreguard_protocol::Parameters;
-use coreguard_runtime::sleep_approximately;
+use coreguard_runtime::get_approximate_deadline;
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::{Urgency, reply_delay::ReplyDelay, retry::RetryBudget};
 use crate::timing::{
@@ -51,9 +51,8 @@ impl LoadMonitor {
 
     pub async fn run(&self) {
         loop {
-            let timer = sleep_approximately(LAG_SAMPLE_INTERVAL);
-            let deadline = timer.deadline();
-            timer.await;
+            let deadline = get_approximate_deadline(LAG_SAMPLE_INTERVAL);
+            sleep_until(deadline).await;
             let is_stalled = self.is_commit_stalled();
             let lag =
                 if is_stalled { MAX_SAMPLED_LAG } else { deadline.elapsed().min(MAX_SAMPLED_LAG) };

@@ -78,20 +78,44 @@ pub struct ShardParts([Bytes; 3]);
 impl ShardParts {
     /// Splits an encoded `Vec<(ValIndex, ShardParts)>` without copying its shards, which stay encoded.
     pub fn split_row(message: &Bytes) -> Result<Vec<(ValIndex, Bytes)>, codec::DecodeError> {
-        let decode_len = |input: &mut _| codec::decode_prefix::<jam_codec::Compact<u32>>(input);
         let (mut input, mut shards) = (&message[..], Vec::new());
-        for _ in 0..decode_len(&mut input)?.0 {
+        for _ in 0..decode_len(&mut input)? {
             let validator = codec::decode_prefix(&mut input)?;
             let start = message.len() - input.len();
-            for _ in 0..3 {
-                let len = decode_len(&mut input)?.0 as usize;
-                let to_error = || codec::DecodeError::Invalid("a shard is truncated".into());
-                input = input.get(len..).ok_or_else(to_error)?;
-            }
+            take_parts(&mut input)?;
             shards.push((validator, message.slice(start..message.len() - input.len())));
         }
         codec::decode::<()>(input).map(|()| shards)
     }
+
+    /// Decodes an encoded `[(ReportGuarantee, ShardParts)]`. Its shards are slices of `message`.
+    pub fn split_batch(
+        message: &Bytes,
+    ) -> Result<Vec<(ReportGuarantee, Self)>, codec::DecodeError> {
+        let (mut input, mut batch) = (&message[..], Vec::new());
+        while !input.is_empty() {
+            let guarantee = codec::decode_prefix(&mut input)?;
+            batch.push((
+                guarantee,
+                Self(take_parts(&mut input)?.map(|part| message.slice_ref(part))),
+            ));
+        }
+        Ok(batch)
+    }
+}
+
+fn decode_len(input: &mut &[u8]) -> Result<usize, codec::DecodeError> {
+    Ok(codec::decode_prefix::<jam_codec::Compact<u32>>(input)?.0 as usize)
+}
+
+/// Removes an encoded [`ShardParts`] from the start of `input`, and returns its parts.
+fn take_parts<'a>(input: &mut &'a [u8]) -> Result<[&'a [u8]; 3], codec::DecodeError> {
+    let mut take_part = || {
+        let len = decode_len(input)?;
+        let to_error = || codec::DecodeError::Invalid("a shard is truncated".into());
+        input.split_off(..len).ok_or_else(to_error)
+    };
+    Ok([take_part()?, take_part()?, take_part()?])
 }
 
 impl From<Shard> for ShardParts {

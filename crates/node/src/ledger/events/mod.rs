@@ -18,10 +18,10 @@ use coreguard_ledger::{
 };
 use coreguard_network::PeerDetails;
 use coreguard_protocol::{CoreIndex, Reason, codec};
-use coreguard_runtime::{Pool, run_blocking};
+use coreguard_runtime::{Pool, get_approximate_deadline, run_blocking};
 use futures::future::join;
 use rand::seq::SliceRandom;
-use tokio::time::{sleep, timeout};
+use tokio::time::{sleep, timeout, timeout_at};
 
 pub use self::store::{EventStore, Gap};
 use super::Ledger;
@@ -66,7 +66,7 @@ impl Ledger {
         let slot_duration = peers.chain.parameters().slot_duration();
         let mut delay = slot_duration;
         loop {
-            let _ = timeout(delay, self.gap_signal.notified()).await;
+            let _ = timeout_at(get_approximate_deadline(delay), self.gap_signal.notified()).await;
             if gaps.is_empty() {
                 let store = store.clone();
                 gaps = run_blocking(Pool::Background, move || store.list_gaps()).await;
