@@ -26,7 +26,7 @@ const MAX_RECENT_AGE_SLOTS: Slot = 3;
 const SYNCED_LISTER_COUNT: usize = 2;
 /// The listings that suffice otherwise, as after a restart of all validators.
 const MAX_LISTER_COUNT: usize = 6;
-/// The unsettled slots of 1,023 validators fill two pages.
+/// Bounds the entries in memory. One slot of 1,023 validators fills four pages at the default budget.
 const MAX_PAGE_COUNT: usize = 8;
 
 /// A peer's listing, of which every absent guarantee that may still be pushed has been copied.
@@ -126,13 +126,32 @@ impl Synchronizer {
     async fn compare_listing(
         &self,
         peer: PeerDetails,
-        anchors: Range<Slot>,
+        mut anchors: Range<Slot>,
         copy_turn: &tokio::sync::Mutex<()>,
     ) -> Result<Option<Listing>, RequestError> {
-        let Some((ListResponse { is_synced, entries }, _)) = self.list_pages(&peer, anchors).await
-        else {
-            return Ok(None);
-        };
+        let mut listing = Listing { is_synced: true, late_end: 0 };
+        while !anchors.is_empty() {
+            let pages = self.list_pages(&peer, anchors.clone()).await;
+            let Some((pages, end)) = pages.filter(|&(_, end)| end > anchors.start) else {
+                return Ok(None);
+            };
+            let Some(late_end) = self.copy_listed(&peer, pages.entries, copy_turn).await? else {
+                return Ok(None);
+            };
+            listing.is_synced &= pages.is_synced;
+            listing.late_end = listing.late_end.max(late_end);
+            anchors.start = end;
+        }
+        Ok(Some(listing))
+    }
+
+    /// Returns the [`Listing::late_end`] of `entries`, or `None` if `peer` fails to supply them.
+    async fn copy_listed(
+        &self,
+        peer: &PeerDetails,
+        entries: Vec<ListPosition>,
+        copy_turn: &tokio::sync::Mutex<()>,
+    ) -> Result<Option<Slot>, RequestError> {
         // Peers list the same guarantees, so the later ones usually find them stored.
         let _turn = timeout(self.load.scale_duration(COPY_HEDGE_DELAY), copy_turn.lock()).await;
         let mut absent = self.select_absent(entries.into_iter().collect()).await?;
@@ -149,7 +168,7 @@ impl Synchronizer {
         // Ingest refuses a guarantee that has become late during the copy.
         let first_live_anchor = self.chain.get_current_slot().saturating_sub(DISTRIBUTION_SLOTS);
         let last_late = absent.range(..ListPosition::from_slot(first_live_anchor)).next_back();
-        Ok(Some(Listing { is_synced, late_end: last_late.map_or(0, |last| last.anchor_slot + 1) }))
+        Ok(Some(last_late.map_or(0, |last| last.anchor_slot + 1)))
     }
 
     /// Returns the first pages that `peer` lists of `anchors`, and the end of the slots that they cover.

@@ -13,7 +13,9 @@ use coreguard_client::{Error, PackageBuilder};
 use coreguard_network::simulation::Link;
 use coreguard_protocol::{
     ChainView, Reason, Receipt, Schedule, Slot, VerifiedReceipt, codec,
-    messages::{GuaranteeKey, GuaranteeLookup, ListRequest, kind},
+    messages::{
+        GuaranteeKey, GuaranteeLookup, ListRequest, ListResponse, MAX_LISTED_GUARANTEES, kind,
+    },
 };
 use coreguard_simulation::{Cluster, ClusterConfig, HostIndex};
 use tokio::time::sleep;
@@ -442,6 +444,47 @@ fn refilled_validator_is_synced_only_once_it_has_every_recent_package() {
         for package in packages {
             let request = package.report.hash().0;
             let reply = exchange(client.endpoint(), 5, kind::GET_REPORT, &[&request]).await;
+            assert!(reply.is_ok(), "anchor_slot = {}: {reply:?}", package.signed.anchor_slot);
+        }
+    });
+}
+
+/// Each listed package fills a page, as 4,096 would. The ledger is halted, and so shows none of them.
+#[test]
+fn returned_validator_is_synced_only_after_all_pages_of_a_long_listing() {
+    run_with(ClusterConfig::new(1, 12), async |cluster| {
+        for host in &cluster.hosts {
+            host.behavior.lock().rewrite = Some(Box::new(|context, message| match context.kind {
+                kind::LEDGER if context.is_initiator => None,
+                kind::LIST_GUARANTEES if !context.is_initiator => {
+                    let mut page: ListResponse = codec::decode(&message).ok()?;
+                    page.entries.truncate(1);
+                    page.entries = page.entries.repeat(MAX_LISTED_GUARANTEES);
+                    Some(codec::encode(&page))
+                }
+                _ => Some(message),
+            }));
+        }
+        cluster.wait_slots(10).await;
+        cluster.kill([0]);
+        let mut packages = Vec::new();
+        for _ in 0..3 {
+            cluster.wait_for_slot(cluster.get_slot() + 1).await;
+            for core in 0..4 {
+                packages.push(certify_small(cluster, core).await);
+            }
+        }
+        cluster.wait_for_slot(cluster.get_slot() + 3).await;
+        cluster.restart([0]).await;
+        let is_synced = |cluster: &Cluster| {
+            let status = cluster.get_host(0).get_status().expect("the node runs");
+            status.sync.first_synced_anchor <= packages[0].signed.anchor_slot
+        };
+        assert!(cluster.wait_until(2, is_synced).await);
+        let client = cluster.create_client();
+        for package in &packages {
+            let request = package.report.hash().0;
+            let reply = exchange(client.endpoint(), 0, kind::GET_REPORT, &[&request]).await;
             assert!(reply.is_ok(), "anchor_slot = {}: {reply:?}", package.signed.anchor_slot);
         }
     });
