@@ -25,6 +25,8 @@ pub struct Catalog {
     pub(super) unclaimed: Arc<UnclaimedReports>,
     /// The checkpoint of the saved cursor, if only the rebuilt index can show whether entries are lost.
     pub(super) unverified_checkpoint: Arc<Mutex<Option<Bytes>>>,
+    /// Whether this process has made a loss of records durable. Held during that write.
+    pub(super) is_loss_saved: Arc<Mutex<bool>>,
 }
 
 impl Catalog {

@@ -309,7 +309,7 @@ impl Walker {
         });
         let cursor = Cursor { cores: cores.collect(), compared_end };
         let save = move || {
-            cursor.save(&custody.catalog.store)?;
+            cursor.save(&custody.catalog)?;
             let first_block_slot = custody.chain.ledger.get_first_block_slot();
             let head = custody.chain.get_deleting_head();
             match head.is_some_and(|head| head.retained_start >= first_block_slot) {

@@ -18,7 +18,7 @@ use coreguard_protocol::{
 use coreguard_runtime::sleep_approximately;
 use coreguard_store::{Error, Store};
 
-use super::{Custody, entries::record_loss, load_state};
+use super::{Catalog, Custody, entries::record_loss, load_state};
 use crate::{migration, request::RequestError};
 
 /// A [`Cursor`], and the store's checkpoint.
@@ -67,7 +67,9 @@ impl Cursor {
     }
 
     /// It blocks on the disk.
-    pub fn save(&self, store: &Store) -> Result<(), Error> {
+    pub fn save(&self, catalog: &Catalog) -> Result<(), Error> {
+        catalog.save_loss()?;
+        let store = &catalog.store;
         let checkpoint = Bytes::from(store.encode_checkpoint()?);
         store.files().write_state(CURSOR_STATE, &codec::encode(&(self, &checkpoint)))?;
         store.confirm_checkpoint(&checkpoint);

@@ -5,7 +5,7 @@ use coreguard_protocol::{
     CoreIndex, Reason, Slot, codec,
     messages::{ListPosition, MAX_LISTED_GUARANTEES},
 };
-use coreguard_store::{Key, Store, StoredRecord, Summary};
+use coreguard_store::{Error, Key, Store, StoredRecord, Summary};
 
 use super::{Catalog, adoption::get_position};
 use crate::request::RequestError;
@@ -27,13 +27,13 @@ pub struct EntryPage {
 
 /// Lets later starts know of a loss that this one has found.
 pub(super) fn record_loss(store: &Store) {
-    save_lost_end(store, Slot::MAX);
+    // `Catalog::save_loss` repeats it.
+    let _ = save_lost_end(store, Slot::MAX);
 }
 
-fn save_lost_end(store: &Store, lost_end: Slot) {
-    if let Err(error) = store.files().write_state(LOST_END_STATE, &codec::encode(&lost_end)) {
-        tracing::error!(%error, "cannot save that the store has lost records");
-    }
+fn save_lost_end(store: &Store, lost_end: Slot) -> Result<(), Error> {
+    (store.files().write_state(LOST_END_STATE, &codec::encode(&lost_end)))
+        .inspect_err(|error| tracing::error!(%error, "cannot save that the store has lost records"))
 }
 
 pub(super) fn to_entry(record: &StoredRecord) -> Entry {
@@ -95,8 +95,19 @@ impl Catalog {
             return Ok(saved_end);
         }
         let lost_end = anchor_end.ok_or(Reason::NotSynced)?;
-        save_lost_end(&self.store, lost_end);
+        let mut is_saved = self.is_loss_saved.lock();
+        *is_saved |= save_lost_end(&self.store, lost_end).is_ok();
         Ok(lost_end)
+    }
+
+    /// Makes a known loss durable. It must precede a new checkpoint, which no longer shows the loss.
+    pub(super) fn save_loss(&self) -> Result<(), Error> {
+        let mut is_saved = self.is_loss_saved.lock();
+        if !*is_saved && self.store.may_lack_records() {
+            save_lost_end(&self.store, Slot::MAX)?;
+            *is_saved = true;
+        }
+        Ok(())
     }
 
     /// Returns the slot before which any release has deleted reports as expired, or zero.

@@ -137,6 +137,7 @@ impl Custody {
             chain: chain.clone(),
             unclaimed: unclaimed.into(),
             unverified_checkpoint,
+            is_loss_saved: Arc::default(),
         };
         let this = Arc::new(Self {
             ingest: Ingest::start(catalog.clone(), chain.clone(), load.clone(), events, supervisor),

@@ -400,9 +400,19 @@ fn predecessor_answers_only_its_successor_and_only_from_a_durable_head() {
     });
 }
 
-/// A package gets its receipt in a halt. All hosts but one then lose it, and that one is down.
 #[test]
 fn known_loss_neither_expires_a_receipt_nor_halts_the_closure_for_good() {
+    check_known_loss(None);
+}
+
+#[test]
+fn loss_that_a_start_on_a_full_disk_finds_is_known_to_the_next_start() {
+    check_known_loss(Some(Fault { kind: FaultKind::NoSpace, after_operations: 0 }));
+}
+
+/// A package gets its receipt in a halt. All hosts but one then lose it, and that one is down. Their
+/// disks have `start_fault` during their first slots.
+fn check_known_loss(start_fault: Option<Fault>) {
     run_with(ClusterConfig::new(1, 6), async |cluster| {
         set_ledger_muted(cluster, cluster.list_hosts(), true);
         let package = certify_small(cluster, 0).await;
@@ -416,9 +426,14 @@ fn known_loss_neither_expires_a_receipt_nor_halts_the_closure_for_good() {
                     disk.remove(&path).unwrap();
                 }
             }
+            disk.set_fault(start_fault);
             cluster.replace_disk(host, disk);
         }
         cluster.restart([0, 1, 2, 3, 5]).await;
+        if start_fault.is_some() {
+            cluster.wait_slots(3).await;
+            cluster.hosts.iter().for_each(|host| host.disk.set_fault(None));
+        }
         set_ledger_muted(cluster, cluster.list_hosts(), false);
         assert!(count_new_blocks(cluster, 40).await >= 10);
         cluster.restart([0, 1, 2, 3, 5]).await;
