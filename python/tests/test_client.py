@@ -135,6 +135,27 @@ def test_values_are_picklable(devnet, published_package, receipt):
     assert pickle.loads(pickle.dumps(devnet.network)).id == devnet.network.id
 
 
+async def test_exception_of_a_logging_filter_does_not_block_later_calls(caplog):
+    records: list[logging.LogRecord] = []
+
+    def raise_error(record: logging.LogRecord) -> bool:
+        records.append(record)
+        raise ValueError("the filter has failed")
+
+    caplog.set_level(logging.INFO, "coreguard")
+    logging.getLogger("coreguard").addFilter(raise_error)
+    try:
+        with start_devnet(validators=6, slot_ms=500) as devnet:
+            devnet.kill_validators(range(6))
+            async with Client(devnet.network) as client:
+                submission = client.submit_package(devnet.build_package(0, b"x"), timeout_secs=10)
+                with pytest.raises(OutcomeUnknownError):
+                    await asyncio.wait_for(submission, 60)
+    finally:
+        logging.getLogger("coreguard").removeFilter(raise_error)
+    assert records
+
+
 async def test_failure_of_a_guarantor_is_logged(caplog):
     caplog.set_level(logging.INFO, "coreguard")
     with start_devnet(validators=6, slot_ms=500) as devnet:

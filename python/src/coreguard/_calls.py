@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import sys
+import traceback
 from collections.abc import Callable
 from contextlib import suppress
 from functools import cache, partial
@@ -31,7 +32,10 @@ def _dispatch_messages() -> None:
     while True:
         message = _native.receive_message()
         if isinstance(message, tuple):
-            logging.getLogger("coreguard").log(message[0], "%s", message[1])
+            try:
+                logging.getLogger("coreguard").log(message[0], "%s", message[1])
+            except Exception:  # From a filter or handler. Without this thread, no call would end.
+                traceback.print_exc()
             continue
         with suppress(RuntimeError):  # The event loop of a cancelled call may be closed.
             message()
