@@ -12,7 +12,7 @@ use std::{
 use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
 use clap::builder::RangedI64ValueParser;
-use coreguard_client::{Client, ClientConfig, FileReceipt};
+use coreguard_client::{Client, ClientConfig, Error, FileReceipt};
 use coreguard_protocol::{
     BLOCK_MS_RANGE, Network, PACKAGES_PER_SLOT_RANGE, Parameters, PeerDetails, Receipt, Schedule,
     Seed, SegmentTreeRoot, Slot, ValIndex, VerifiedGuarantee, WorkPackageHash, WorkReportHash,
@@ -92,6 +92,22 @@ impl NetworkArg {
     }
 }
 
+/// The archive that a command falls back to.
+#[derive(clap::Args)]
+pub struct ArchiveArg {
+    /// The store of `coreguard archive`, for what the validators no longer have
+    #[arg(long = "archive", value_name = "URL")]
+    url: Option<String>,
+}
+
+impl ArchiveArg {
+    /// Returns `client` with the archive, if there is one.
+    pub fn extend_client(&self, client: &Client) -> Result<Client> {
+        let store = self.url.as_deref().map(coreguard_archive::open_store).transpose()?;
+        Ok(store.map_or_else(|| client.clone(), |store| client.with_archive(store)))
+    }
+}
+
 /// One guaranteed package.
 #[derive(clap::Args)]
 pub struct PackageArgs {
@@ -152,19 +168,47 @@ impl PackageArgs {
             _ => self.key.find_guarantee(client).await,
         }
     }
+
+    /// As [`Self::find_guarantee`], and then in the client's archive. Also returns whether the guarantee
+    /// is from that, which has only certified packages.
+    pub async fn find_guarantee_with_archive(
+        &self,
+        client: &Client,
+        is_file: bool,
+    ) -> Result<(VerifiedGuarantee, bool)> {
+        let error = match self.find_guarantee(client, is_file).await {
+            Ok(guarantee) => return Ok((guarantee, false)),
+            Err(error) => error,
+        };
+        let is_ambiguous =
+            matches!(error.downcast_ref(), Some(Error::AmbiguousFile { .. } | Error::Disputed(_)));
+        let Some(key) = self.key.to_key().filter(|_| client.has_archive() && !is_ambiguous) else {
+            return Err(error);
+        };
+        ensure!(
+            !is_file || self.key.segments_root.is_none(),
+            "{error}; in an archive, a segments root does not identify one file, so pass --package, \
+             --report or --receipt"
+        );
+        let guarantee = client.find_archived_guarantee(key).await;
+        Ok((guarantee.map_err(|archive_error| anyhow!("{error}; {archive_error}"))?, true))
+    }
 }
 
 impl PackageKeyArgs {
+    fn to_key(&self) -> Option<GuaranteeKey> {
+        (self.package.map(GuaranteeKey::Package))
+            .or(self.report.map(GuaranteeKey::Report))
+            .or(self.segments_root.map(GuaranteeKey::SegmentsRoot))
+    }
+
     async fn find_guarantee(&self, client: &Client) -> Result<VerifiedGuarantee> {
         if let Some(path) = &self.receipt {
             let receipt = client.verify_receipt(read_receipt(path)?).await;
             let receipt = receipt.with_context(|| format!("cannot verify {}", path.display()))?;
             return Ok(receipt.guarantee().clone());
         }
-        let key = (self.package.map(GuaranteeKey::Package))
-            .or(self.report.map(GuaranteeKey::Report))
-            .or(self.segments_root.map(GuaranteeKey::SegmentsRoot));
-        Ok(client.find_guarantee(key.expect("the argument group is required")).await?)
+        Ok(client.find_guarantee(self.to_key().expect("the argument group is required")).await?)
     }
 }
 

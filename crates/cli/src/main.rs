@@ -23,8 +23,8 @@ use coreguard_coding::{Allocator, Code, configure_allocator, configure_short_liv
 
 use crate::{
     commands::{
-        audit, commit, demo, evm, fetch, follow, keys, list, network, node, proof, receipt, run,
-        status, submit, tickets, verify,
+        archive, audit, commit, demo, evm, fetch, follow, keys, list, network, node, proof,
+        receipt, run, status, submit, tickets, verify,
     },
     output::Report,
     process::{run_interruptible, start_watchdog},
@@ -70,6 +70,8 @@ enum Command {
     List(list::Args),
     /// Print each certified package of some cores once, past and then live
     Follow(follow::Args),
+    /// Copy the certified packages of some cores to a directory or S3, to keep them after retention
+    Archive(archive::Args),
     /// Serve the OP Stack's alt-DA protocol and Nitro's DA provider over HTTP
     Gateway(commands::gateway::Args),
     /// Collect a fresh receipt from the assurers
@@ -125,6 +127,7 @@ fn run_command(command: Command, is_json: bool) -> Result<Report> {
         Command::Evm(command) => evm::run(command),
         Command::List(args) => run_interruptible(list::run(args, is_json)),
         Command::Follow(args) => follow::run(args, is_json),
+        Command::Archive(args) => archive::run(args),
         Command::Gateway(args) => commands::gateway::run(args),
         Command::Receipt(args) => run_interruptible(receipt::run(args)),
         Command::Audit(args) => run_interruptible(audit::run(args, is_json)),

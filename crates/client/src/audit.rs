@@ -82,7 +82,9 @@ impl Client {
     /// Returns whether an audit of `guarantee` with the built-in refiner may succeed after `error`.
     pub fn is_audit_retriable(&self, guarantee: &VerifiedGuarantee, error: &Error) -> bool {
         let is_unknown_program = matches!(error, Error::Report(ReportError::Refine(failure)) if failure.is_unknown_program());
-        !is_unknown_program && !error.is_guarantor_fault() && !self.is_expired(guarantee)
+        let is_lost =
+            self.is_expired(guarantee) && (self.archive.is_none() || error.is_archive_fault());
+        !is_unknown_program && !error.is_guarantor_fault() && !is_lost
     }
 
     async fn audit_within_limit(
@@ -98,6 +100,10 @@ impl Client {
         let computed = run_blocking(Pool::Long, compute_hash).await.map_err(Error::Report)?;
         if computed != guarantee.report_hash() {
             return Err(Error::FalseReport { signed: guarantee.report_hash(), computed });
+        }
+        if self.archive.is_some() {
+            // A read of the archive fetches no schedule record.
+            Box::pin(self.fetch_window_epochs(guarantee.anchor_slot())).await?;
         }
         if !self.recovery.is_authorized(bundle.package()) {
             return Err(Error::Unauthorized(guarantee.package_hash()));

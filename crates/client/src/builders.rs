@@ -59,6 +59,12 @@ impl Client {
 
     /// As [`Self::fetch_package`], in one attempt of at most 3 s.
     pub async fn find_package(&self, guarantee: &VerifiedGuarantee) -> Option<Package> {
+        if self.archive.is_some() && self.recovery.may_be_expired(guarantee) {
+            let read = Box::pin(self.read_archived_header(guarantee));
+            if let Ok(Ok(package)) = timeout(PACKAGE_TIMEOUT, read).await {
+                return Some(package);
+            }
+        }
         let options = self.prepare_read([guarantee], Source::Any).await.ok()?;
         let fetch = Box::pin(self.recovery.fetch_package_header(guarantee, options));
         timeout(PACKAGE_TIMEOUT, fetch).await.ok()?.ok()

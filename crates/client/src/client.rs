@@ -104,6 +104,7 @@ pub struct Client {
     pub(crate) read_retries: Arc<ReadRetries>,
     pub(crate) certified_reports: Arc<CertifiedReports>,
     pub(crate) ledger: Arc<crate::ledger::LedgerCache>,
+    pub(crate) archive: Option<Arc<crate::archive::Archive>>,
     pub(crate) bootstrap_peers: Arc<[PeerDetails]>,
     rng: Arc<Mutex<ChaCha8Rng>>,
     /// Held while records are fetched, so that concurrent calls share one search.
@@ -178,6 +179,7 @@ impl Client {
             read_retries: Arc::default(),
             certified_reports: Arc::default(),
             ledger: Arc::default(),
+            archive: None,
             bootstrap_peers: bootstrap_peers.into(),
             rng: Arc::new(Mutex::new(rng)),
             schedule_fetch_lock: Arc::default(),

@@ -127,6 +127,8 @@ pub enum Error {
     #[error("cannot recompute the report: {0}")]
     Report(ReportError),
     #[error(transparent)]
+    Archive(#[from] crate::ArchiveError),
+    #[error(transparent)]
     Receipt(#[from] ReceiptError),
     #[error(transparent)]
     Certificate(#[from] CertificateError),
@@ -148,6 +150,11 @@ impl Error {
                 | Self::Report(ReportError::Authorization(_))
                 | Self::Recovery(coreguard_recovery::Error::InvalidEncoding { .. })
         )
+    }
+
+    /// Returns whether the archive lacks what was read, or has it damaged, so that a retry fails too.
+    pub fn is_archive_fault(&self) -> bool {
+        matches!(self, Self::Archive(error) if !matches!(error, crate::ArchiveError::Store { .. }))
     }
 
     /// Returns whether a read failed for lack of capacity, and not of data.

@@ -3,7 +3,7 @@
 //! A [`Client`] submits packages with failover and reads them back. It trusts no validator: each
 //! guarantee, certificate, bundle and segment is verified before it is returned.
 //! A [`ChainSubmitter`] pipelines the blocks of a rollup, and [`Client::submit_file`] publishes a
-//! file of any size.
+//! file of any size. An [`ArchiveWriter`] keeps packages beyond their retention.
 //! `examples/rollup` is a complete rollup, and [`authority`] keeps a network's schedule signed.
 //!
 //! With `coreguard devnet --dir devnet` running:
@@ -31,6 +31,7 @@
 mod absence;
 mod addresses;
 mod admission;
+mod archive;
 mod audit;
 pub mod authority;
 mod builders;
@@ -61,6 +62,7 @@ mod submit;
 mod work;
 
 pub use admission::AdmissionStatus;
+pub use archive::{ArchiveError, ArchiveProgress, ArchiveSelection, ArchiveStore, ArchiveWriter};
 pub use audit::Audit;
 pub use builders::Description;
 pub use client::{Client, ClientConfig, LOOPBACK_MBIT};

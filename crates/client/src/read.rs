@@ -130,7 +130,10 @@ impl Client {
             let options = self.prepare_read([guarantee], source).await?;
             Ok(self.recovery.fetch_bundle(guarantee, options).await?)
         };
-        let encoded = self.run_with_clock_sync(fetch).await?;
+        let from_archive = async { Ok(self.read_archived_package(guarantee).await?.0) };
+        let encoded = self
+            .read_with_archive(guarantee, self.run_with_clock_sync(fetch), from_archive)
+            .await?;
         let (package_hash, mappings) =
             (guarantee.package_hash(), guarantee.report().sr_lookup.clone());
         run_blocking(Pool::Long, move || {
@@ -155,7 +158,9 @@ impl Client {
     ) -> Result<Bytes, Error> {
         let selection =
             SegmentSelection { guarantees: vec![guarantee.clone()], indices: indices.into() };
-        self.fetch_selection(selection, source).await
+        let from_archive = self.read_archived_segments(guarantee, indices);
+        self.read_with_archive(guarantee, self.fetch_selection(selection, source), from_archive)
+            .await
     }
 
     /// As [`Self::fetch_segments`], for the package that `key` names. Several packages may have one
@@ -170,7 +175,7 @@ impl Client {
             .await
     }
 
-    async fn fetch_selection(
+    pub(crate) async fn fetch_selection(
         &self,
         selection: SegmentSelection,
         source: Source,

@@ -77,7 +77,7 @@ impl Exports {
     }
 
     /// Returns the concatenated proof pages: `len ++ path ++ len ++ leaves`, zero-padded.
-    pub(crate) fn encode_proof_pages(&self) -> Vec<u8> {
+    pub fn encode_proof_pages(&self) -> Vec<u8> {
         let path_len = get_segment_proof_len(self.count()).saturating_sub(PAGE_DEPTH);
         let leaves = &self.tree.leaves()[..self.count() * HASH_LEN];
         let mut pages = Vec::with_capacity(count_proof_pages(self.count()) * SEGMENT_LEN);

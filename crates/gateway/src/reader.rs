@@ -6,9 +6,11 @@
 use std::{ops::Range, time::Duration};
 
 use bytes::Bytes;
-use coreguard_client::Client;
+use coreguard_client::{ArchiveError, Client, Error};
 use coreguard_ledger::{CoreEvents, Entry, EventKind};
-use coreguard_protocol::{Parameters, SEGMENT_LEN, Slot, messages::GuaranteeKey};
+use coreguard_protocol::{
+    Parameters, SEGMENT_LEN, Slot, VerifiedGuarantee, messages::GuaranteeKey,
+};
 use coreguard_recovery::Source;
 use hyper::StatusCode;
 use tokio::time::timeout;
@@ -79,12 +81,13 @@ pub async fn fetch_input(
         }
     };
     let entry = find_entry(client, commitment, strict_time).await?;
-    let convert_error = |error| match client.get_ledger_head() {
-        Some(head) if entry.anchor_slot < head.retained_start => describe_expiry(),
-        _ => Failure::from_outage(error),
+    let convert_error = |error| match is_expired(client, entry) {
+        true if client.has_archive() => describe_archive_error(error),
+        true => describe_expiry(),
+        false => Failure::from_outage(error),
     };
-    let key = GuaranteeKey::Report(entry.report_hash.into());
-    let guarantee = client.find_guarantee(key).await.map_err(convert_error)?;
+    let guarantee = fetch_guarantee(client, commitment.event_index, entry).await;
+    let guarantee = guarantee.map_err(convert_error)?;
     let (offset, export_count) = (commitment.offset as usize, guarantee.export_count());
     if offset + commitment.input_len as usize > usize::from(export_count) * SEGMENT_LEN {
         return Err(Failure::from_invalid_commitment(format_args!(
@@ -97,19 +100,50 @@ pub async fn fetch_input(
     Ok(segments.map_err(convert_error)?.slice(start % SEGMENT_LEN..).slice(..range.len()))
 }
 
-/// Returns the certified and retained entry that `commitment` names.
+fn is_expired(client: &Client, entry: Entry) -> bool {
+    client.get_ledger_head().is_some_and(|head| entry.anchor_slot < head.retained_start)
+}
+
+async fn fetch_guarantee(
+    client: &Client,
+    event_index: u64,
+    entry: Entry,
+) -> Result<VerifiedGuarantee, Error> {
+    if is_expired(client, entry) {
+        return client.read_archived_guarantee(event_index, entry).await;
+    }
+    match client.find_guarantee(GuaranteeKey::Report(entry.report_hash.into())).await {
+        Err(error) => client.read_archived_guarantee(event_index, entry).await.or(Err(error)),
+        result => result,
+    }
+}
+
+/// Returns the certified entry that `commitment` names. Without an archive, it must be retained.
 pub async fn find_entry(
     client: &Client,
     commitment: CertifiedCommitment,
     strict_time: StrictTime,
 ) -> Result<Entry, Failure> {
     let CertifiedCommitment { core, event_index, .. } = commitment;
-    let mut awaited_count = 0;
+    let (indices, mut awaited_count) = (event_index..event_index.saturating_add(1), 0);
+    let judge =
+        |events: &CoreEvents| judge_events(client.parameters(), commitment, events, strict_time);
     loop {
-        let events = client.fetch_events(core, event_index..event_index.saturating_add(1)).await;
+        let events = client.fetch_stored_events(core, indices.clone()).await;
         let events = events.map_err(Failure::from_outage)?;
-        if let Some(entry) = judge_events(client.parameters(), commitment, &events, strict_time)? {
-            return Ok(entry);
+        // The strict rules can reject a deleted event that the archive lacks, so they apply first.
+        let verdict = match judge(&events)? {
+            Verdict::Deleted if client.has_archive() => {
+                let restored = client.fetch_events(core, indices.clone()).await;
+                judge(&restored.map_err(describe_archive_error)?)?
+            }
+            verdict => verdict,
+        };
+        match verdict {
+            Verdict::Retained(entry) => return Ok(entry),
+            Verdict::Expired(entry) if client.has_archive() => return Ok(entry),
+            Verdict::Expired(_) | Verdict::Deleted => return Err(describe_expiry()),
+            Verdict::Future => {}
         }
         let next_head = client.wait_for_ledger_head(events.header.get_position());
         if awaited_count == MAX_AWAITED_HEAD_COUNT
@@ -124,14 +158,25 @@ pub async fn find_entry(
     }
 }
 
-/// Returns `None` if the commitment's event may still appear. `events` must start with that event,
-/// be empty if the head lacks it, or start with a later one that is past retention.
+/// What the ledger says about a commitment that it does not prove invalid.
+#[derive(Debug, PartialEq, Eq)]
+enum Verdict {
+    Retained(Entry),
+    Expired(Entry),
+    /// The validators no longer have its event.
+    Deleted,
+    /// Its event may still appear.
+    Future,
+}
+
+/// `events` must start with the commitment's event, be empty if the head lacks it, or start with a
+/// later one that is past retention.
 fn judge_events(
     parameters: &Parameters,
     commitment: CertifiedCommitment,
     CoreEvents { header, range, .. }: &CoreEvents,
     strict_time: StrictTime,
-) -> Result<Option<Entry>, Failure> {
+) -> Result<Verdict, Failure> {
     let check_time = |min_time_ms| match strict_time {
         Some(time)
             if Duration::from_millis(min_time_ms) > time.saturating_add(INCLUSION_MARGIN) =>
@@ -154,10 +199,10 @@ fn judge_events(
         _ => Ok(()),
     };
     let Some(event) = range.events.first() else {
-        return check_time(header.time_ms).map(|()| None);
+        return check_time(header.time_ms).map(|()| Verdict::Future);
     };
     if range.get_indices().start != commitment.event_index {
-        return check_age(event.get_slot(parameters)).and(Err(describe_expiry()));
+        return check_age(event.get_slot(parameters)).map(|()| Verdict::Deleted);
     }
     if event.kind != EventKind::Certified || event.entry.segments_root != commitment.segments_root.0
     {
@@ -167,10 +212,21 @@ fn judge_events(
     }
     check_time(event.time_ms)?;
     check_age(event.entry.anchor_slot)?;
-    if event.entry.anchor_slot < header.retained_start {
-        return Err(describe_expiry());
+    Ok(match event.entry.anchor_slot < header.retained_start {
+        true => Verdict::Expired(event.entry),
+        false => Verdict::Retained(event.entry),
+    })
+}
+
+/// A damaged or unreachable archive can be repaired, so a node should retry.
+fn describe_archive_error(error: Error) -> Failure {
+    match error {
+        Error::Archive(ArchiveError::Missing(_) | ArchiveError::NotCopied { .. }) => {
+            let Failure { status, message } = describe_expiry();
+            Failure::new(status, format_args!("{message}, and {error}"))
+        }
+        error => Failure::from_outage(error),
     }
-    Ok(Some(event.entry))
 }
 
 fn describe_expiry() -> Failure {
@@ -206,7 +262,10 @@ mod tests {
             CertifiedCommitment { core: 0, event_index, segments_root, offset: 0, input_len: 1 };
         let strict_time = strict_slot.map(|slot| parameters.get_slot_start(slot));
         let result = judge_events(&parameters, commitment, &events, strict_time);
-        result.map(|entry| entry.is_some()).map_err(|failure| failure.status.as_u16())
+        match result.map_err(|failure| failure.status.as_u16())? {
+            Verdict::Expired(_) | Verdict::Deleted => Err(404),
+            verdict => Ok(verdict == Verdict::Retained(entry)),
+        }
     }
 
     #[test]

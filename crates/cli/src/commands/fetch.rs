@@ -10,7 +10,7 @@ use coreguard_client::{Client, FileReceipt, Source};
 use futures::FutureExt;
 
 use crate::{
-    inputs::{PackageArgs, parse_index_range},
+    inputs::{ArchiveArg, PackageArgs, parse_index_range},
     output::{Report, check_output, is_stream, open_stream, print_file_progress, write_output},
 };
 
@@ -60,8 +60,10 @@ pub struct Args {
     #[arg(long, value_name = "FILE")]
     output: PathBuf,
     /// Rebuild from the assurers' shards, even if a guarantor still has the whole data
-    #[arg(long)]
+    #[arg(long, conflicts_with = "url")]
     from_shards: bool,
+    #[command(flatten)]
+    archive: ArchiveArg,
 }
 
 pub async fn run(command: Command) -> Result<Report> {
@@ -71,13 +73,22 @@ pub async fn run(command: Command) -> Result<Report> {
     let source = if args.from_shards { Source::Shards } else { Source::Any };
     (args.package.network)
         .run_with_client(async |client| {
+            let client = &args.archive.extend_client(client)?;
             if let Command::File { range, .. } = &command
                 && let Some(path) = args.package.find_file_receipt()
             {
                 return fetch_parts(client, path, range, source, &args.output).await;
             }
             let is_file = matches!(command, Command::File { .. });
-            let guarantee = args.package.find_guarantee(client, is_file).await?;
+            let (guarantee, is_archived) =
+                args.package.find_guarantee_with_archive(client, is_file).await?;
+            let check_certified = async {
+                if is_archived {
+                    Some(true)
+                } else {
+                    args.package.check_certified(client, &guarantee).await
+                }
+            };
             let fetch = async {
                 Ok::<_, anyhow::Error>(match &command {
                     Command::Bundle(_) => {
@@ -98,7 +109,7 @@ pub async fn run(command: Command) -> Result<Report> {
             let (contents, package, is_certified) = tokio::try_join!(
                 fetch,
                 client.find_package(&guarantee).map(Ok),
-                args.package.check_certified(client, &guarantee).map(Ok)
+                check_certified.map(Ok)
             )?;
             write_output(&args.output, &contents)?;
 

@@ -18,19 +18,20 @@ use crate::{
     cursor_file::CursorFile,
     delivery::{Delivery, POLL_INTERVAL},
     description::{TABLE_HEADER, format_row},
-    inputs::NetworkArg,
+    inputs::{ArchiveArg, NetworkArg},
     output::{Report, check_output, is_stream, print_progress, write_stdout},
     process::run_until_shutdown,
 };
 
 #[derive(clap::Args)]
+#[command(mut_arg("url", |argument| argument.requires("is_final")))]
 pub struct Args {
     #[command(flatten)]
     network: NetworkArg,
     /// The cores to follow
     #[arg(long = "core", value_name = "CORE", value_delimiter = ',', required = true)]
     cores: Vec<CoreIndex>,
-    /// The oldest anchor slot to print, unless --cursor holds a position. It must be retained; 0 is the oldest retained slot
+    /// The oldest anchor slot to print, unless --cursor holds a position. It must be retained or archived; 0 is the oldest retained slot
     #[arg(long, value_name = "SLOT", default_value_t = 0)]
     from_slot: Slot,
     /// Print only the packages of this Ed25519 public key
@@ -45,6 +46,8 @@ pub struct Args {
     /// Print the packages in the ledger's final order, which is the same for every follower
     #[arg(long = "final")]
     is_final: bool,
+    #[command(flatten)]
+    archive: ArchiveArg,
 }
 
 /// A follower of either order.
@@ -102,6 +105,7 @@ async fn print_packages(
     is_json: bool,
     delivery: &mut Option<Delivery>,
 ) -> Result<()> {
+    let client = &args.archive.extend_client(client)?;
     let (mut follower, file) = Source::open(args, client)?;
     *delivery = file.map(|file| Delivery::new(file, std::io::stdout())).transpose()?;
     if !is_json {

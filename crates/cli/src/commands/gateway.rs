@@ -15,7 +15,7 @@ use coreguard_gateway::{GatewayConfig, serve_gateway};
 use coreguard_protocol::CoreIndex;
 
 use crate::{
-    inputs::{NetworkArg, load_seed},
+    inputs::{ArchiveArg, NetworkArg, load_seed},
     output::{Report, print_text},
     process::{bind_listener, build_runtime, ignore_hangup, raise_open_file_limit, run_on_runtime},
 };
@@ -55,6 +55,8 @@ pub struct Args {
     /// The L1 node that gives the time of a get's l1_inclusion_block_number
     #[arg(long, value_name = "URL", requires = "strict_from")]
     l1_rpc_url: Option<String>,
+    #[command(flatten)]
+    archive: ArchiveArg,
 }
 
 pub fn run(args: Args) -> Result<Report> {
@@ -83,7 +85,8 @@ async fn run_gateway(args: &Args, client: &Client) -> Result<()> {
         strict_start: args.strict_from.map(Duration::from_secs),
         l1_chain: args.l1_rpc_url.as_deref().map(Chain::new).transpose()?,
     };
+    let client = args.archive.extend_client(client)?;
     let listener = bind_listener(args.listen, "--listen").await?;
     print_text(format_args!("ready: http://{}\n", listener.local_addr()?))?;
-    match serve_gateway(client.clone(), config, listener).await {}
+    match serve_gateway(client, config, listener).await {}
 }

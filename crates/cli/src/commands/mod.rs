@@ -1,5 +1,6 @@
 //! One module per command, each with its arguments and its implementation.
 
+pub mod archive;
 pub mod audit;
 pub mod commit;
 pub mod demo;

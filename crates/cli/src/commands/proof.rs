@@ -7,7 +7,7 @@ use coreguard_ledger::{FinalityProof, VerifiedFinality};
 use coreguard_protocol::codec::Encode;
 
 use crate::{
-    inputs::{NetworkArg, read_receipt},
+    inputs::{ArchiveArg, NetworkArg, read_receipt},
     output::{Report, check_output, write_output},
 };
 
@@ -24,13 +24,16 @@ pub struct Args {
     /// Write the short form that the EVM contract takes, without the voters' keys
     #[arg(long)]
     evm: bool,
+    #[command(flatten)]
+    archive: ArchiveArg,
 }
 
-pub async fn run(Args { network, receipt: path, output, evm }: Args) -> Result<Report> {
+pub async fn run(Args { network, receipt: path, output, evm, archive }: Args) -> Result<Report> {
     check_output(&output, &[&network.network_file.path, &path])?;
     let receipt = read_receipt(&path)?;
     network
         .run_with_client(async |client| {
+            let client = &archive.extend_client(client)?;
             let receipt = (client.verify_receipt(receipt).await)
                 .with_context(|| format!("cannot verify {}", path.display()))?;
             let (proof, contents) = if evm {

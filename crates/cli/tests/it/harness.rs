@@ -21,14 +21,19 @@ use tempfile::TempDir;
 const WAIT_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// The working directory of commands. Each command is a line of arguments without spaces in them.
-pub struct Workspace(TempDir);
+pub struct Workspace(TempDir, Vec<(String, String)>);
 
 /// A background command, killed on drop.
 pub struct Process(pub Child);
 
 impl Workspace {
     pub fn new() -> Self {
-        Self(TempDir::new().unwrap())
+        Self(TempDir::new().unwrap(), Vec::new())
+    }
+
+    /// Sets an environment variable of all later commands.
+    pub fn set_variable(&mut self, name: &str, value: &str) {
+        self.1.push((name.into(), value.into()));
     }
 
     pub fn get_path(&self, name: &str) -> PathBuf {
@@ -56,7 +61,15 @@ impl Workspace {
 
     pub fn build_command(&self, line: &str) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_coreguard"));
+        // No test may use the host's S3 account or proxy.
+        for (name, _) in std::env::vars_os() {
+            let text = name.to_string_lossy().to_uppercase();
+            if text.starts_with("AWS_") || text.ends_with("_PROXY") {
+                command.env_remove(name);
+            }
+        }
         command
+            .envs(self.1.clone())
             .args(line.split_whitespace())
             .current_dir(self.0.path())
             .env("TMPDIR", self.0.path());

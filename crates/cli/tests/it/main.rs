@@ -2,6 +2,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod addresses;
+mod archive;
 mod compatibility;
 mod devnet;
 mod evm;
@@ -20,5 +21,6 @@ mod process;
 mod program_inputs;
 mod programs;
 mod receipts;
+mod s3;
 mod threads;
 mod tickets;

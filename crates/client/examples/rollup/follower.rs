@@ -57,8 +57,8 @@ impl<'a> Chain<'a> {
             }
             Ok(None) => {}
             Err(Error::ExpiredLedgerCursor { .. }) => bail!(
-                "block {} may have expired; copy checkpoint.json from a current follower to --dir, or \
-                 start a new rollup with an empty --dir and --from-slot {}",
+                "block {} may have expired; pass --archive, copy checkpoint.json from a current follower \
+                 to --dir, or start a new rollup with an empty --dir and --from-slot {}",
                 self.checkpoint.state.height,
                 self.client.get_current_slot()
             ),
@@ -69,7 +69,7 @@ impl<'a> Chain<'a> {
     }
 
     /// Returns `None` if the package is no block, has a height that is decided, or has a false report.
-    /// It fails only after the package has expired.
+    /// It fails only after the package has expired, unless the archive has it.
     async fn fetch_block(&self, guarantee: &VerifiedGuarantee) -> Result<Option<Block>> {
         let (client, state) = (self.client, &self.checkpoint.state);
         if get_height(guarantee).is_none_or(|height| height <= state.height) {
@@ -83,7 +83,9 @@ impl<'a> Chain<'a> {
                     eprintln!("skipping a false report: {error}");
                     return Ok(None);
                 }
-                Err(error) if client.is_expired(guarantee) => return Err(error.into()),
+                Err(error) if !client.is_audit_retriable(guarantee, &error) => {
+                    return Err(error.into());
+                }
                 Err(error) => eprintln!("retrying: {error}"),
             }
             client.wait_for_slot(slot + 1).await;

@@ -52,9 +52,12 @@ pub struct Args {
     #[arg(long)]
     pub core: CoreIndex,
     /// The slot from which the rollup's blocks count, which all its sequencers and followers share.
-    /// An empty --dir needs it to be retained
+    /// An empty --dir needs it to be retained, or an --archive
     #[arg(long = "from-slot", value_name = "SLOT", default_value = "1")]
     pub first_slot: NonZero<Slot>,
+    /// The store of `coreguard archive`, which supplies the blocks that have expired
+    #[arg(long = "archive", value_name = "URL")]
+    pub archive_url: Option<String>,
     /// Where the checkpoint and the receipts are kept
     #[arg(long = "dir")]
     pub directory: PathBuf,
@@ -81,6 +84,10 @@ pub async fn run_rollup(args: Args) -> Result<State> {
 
 /// As [`run_rollup`], with a `client` of the network that `args` names.
 pub async fn run_with_client(args: Args, client: Client) -> Result<State> {
+    let client = match &args.archive_url {
+        Some(url) => client.with_archive(coreguard_archive::open_store(url)?),
+        None => client,
+    };
     fs::create_dir_all(&args.directory)?;
     let lock = fs::File::open(&args.directory)?;
     lock.try_lock().context("another process is using --dir")?;

@@ -62,7 +62,19 @@ pub(super) fn create_batches(
 impl Client {
     /// Returns up to 1,024 events of `core` from `indices.start`, as far as the head has them. If they
     /// are deleted, the range starts later, with an event that is past retention too.
+    ///
+    /// With an [archive](Self::with_archive), deleted events come from that, at most 64 at a time.
     pub async fn fetch_events(
+        &self,
+        core: CoreIndex,
+        indices: Range<u64>,
+    ) -> Result<CoreEvents, Error> {
+        let page = self.fetch_stored_events(core, indices.clone()).await?;
+        Box::pin(self.restore_events(core, indices, page)).await
+    }
+
+    /// As [`Self::fetch_events`], from the validators alone.
+    pub async fn fetch_stored_events(
         &self,
         core: CoreIndex,
         indices: Range<u64>,
@@ -200,7 +212,7 @@ impl Client {
     }
 
     /// Returns one page for each of `starts`. They may have different heads.
-    pub(super) async fn fetch_event_pages(
+    pub(crate) async fn fetch_event_pages(
         &self,
         min_position: Position,
         starts: &[(CoreIndex, RangeStart)],

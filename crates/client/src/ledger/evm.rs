@@ -25,7 +25,14 @@ impl Client {
             {
                 return Ok((proof, encoded));
             }
-            self.wait_for_ledger_head(head.header.get_position()).await;
+            // An archive has no other proof.
+            if self.get_ledger_head().is_some_and(|head| entry.anchor_slot < head.history_start) {
+                let expiry_slot = self.parameters().get_expiry_slot(entry.anchor_slot);
+                let package = entry.package_hash.into();
+                return Err(coreguard_recovery::Error::Expired { package, expiry_slot }.into());
+            }
+            let position = self.ledger.get_position().max(head.header.get_position());
+            self.wait_for_ledger_head(position).await;
         }
     }
 

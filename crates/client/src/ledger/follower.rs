@@ -15,6 +15,7 @@ use coreguard_protocol::{
 };
 use coreguard_request::{methods::FindGuarantees, start_call};
 use coreguard_runtime::{Pool, run_blocking};
+use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 
 use super::{
@@ -23,7 +24,7 @@ use super::{
     head::increase_wait,
     merge::{Continuity, EventMerger, Step, get_start_tree},
 };
-use crate::{Client, Error};
+use crate::{ArchiveError, Client, Error};
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// The guarantees of one request, of up to 50 KB each.
@@ -75,7 +76,10 @@ impl Client {
     }
 
     /// Returns the guarantees that the preferred validator has of `entries`.
-    async fn request_guarantees(&self, entries: &[Entry]) -> Option<Vec<VerifiedGuarantee>> {
+    pub(crate) async fn request_guarantees(
+        &self,
+        entries: &[Entry],
+    ) -> Option<Vec<VerifiedGuarantee>> {
         let keys =
             entries.iter().map(|entry| GuaranteeKey::Report(entry.report_hash.into())).collect();
         let (peer, mut found) = (self.ledger.get_preferred_peer()?, Vec::new());
@@ -117,7 +121,8 @@ impl LedgerFollower {
     /// It is cancel-safe.
     ///
     /// Network failures are logged and retried. The only errors are [`Error::ExpiredLedgerCursor`] and
-    /// [`Error::LedgerFork`].
+    /// [`Error::LedgerFork`]. With an [archive](Client::with_archive), it returns expired packages too,
+    /// and an [archive's fault](Error::is_archive_fault) replaces the first error.
     pub async fn next_package(&mut self) -> Result<FinalPackage, Error> {
         loop {
             if let Some(package) = self.advance_cursor().await? {
@@ -138,7 +143,10 @@ impl LedgerFollower {
                 let is_match = self.cursor.filter().is_match(&guarantee);
                 return Ok(is_match.then_some(FinalPackage { guarantee, height, index }));
             }
-            Box::pin(self.fetch_guarantees(entry)).await;
+            match entry.anchor_slot < self.update_start() && self.client.archive.is_some() {
+                true => Box::pin(self.read_archived_guarantees()).await?,
+                false => Box::pin(self.fetch_guarantees(entry)).await,
+            }
         }
     }
 
@@ -196,6 +204,7 @@ impl LedgerFollower {
                     has_moved = true;
                 } else if event.entry.anchor_slot < first_retained
                     && !self.guarantees.contains_key(&event.entry)
+                    && self.client.archive.is_none()
                 {
                     return Err(self.create_expiry_error(first_retained));
                 } else {
@@ -208,8 +217,9 @@ impl LedgerFollower {
             if has_moved {
                 return Ok(None);
             }
-            match Box::pin(self.fetch_pages(&starts, after)).await {
+            match Box::pin(self.fetch_restored_pages(&starts, after)).await {
                 Ok(pages) => has_moved = self.add_pages(&starts, pages)?,
+                Err(error) if error.is_archive_fault() => return Err(error),
                 Err(error) => {
                     tracing::warn!(%error, "cannot read the ledger; retrying");
                     self.client.ledger.forget_preferred_peer();
@@ -219,6 +229,48 @@ impl LedgerFollower {
                 }
             }
         }
+    }
+
+    /// As [`Self::fetch_pages`], with the events that only the archive still has.
+    async fn fetch_restored_pages(
+        &mut self,
+        starts: &[(CoreIndex, RangeStart)],
+        after: Option<Position>,
+    ) -> Result<Vec<CoreEvents>, Error> {
+        let (client, first_slot) = (self.client.clone(), self.cursor.first_slot);
+        if client.archive.is_none() {
+            return self.fetch_pages(starts, after).await;
+        }
+        // The first head determines an open start, and which start has expired.
+        let Some(head) = client.get_ledger_head() else {
+            return client.refresh_ledger_head().await.map(|_| Vec::new());
+        };
+        let mut starts = starts.to_vec();
+        for (core, start) in &mut starts {
+            if matches!(*start, RangeStart::Slot(slot) if slot < head.get_complete_start())
+                && !self.cursor.is_start_open
+            {
+                *start = RangeStart::Index(client.find_archived_start(*core, first_slot).await?);
+            }
+        }
+        let mut pages = Vec::new();
+        for (page, (core, start)) in self.fetch_pages(&starts, after).await?.into_iter().zip(starts)
+        {
+            pages.push(match start {
+                RangeStart::Index(index) if !self.has_early_start(&page) => {
+                    client.restore_events(core, index..u64::MAX, page).await?
+                }
+                _ => page,
+            });
+        }
+        Ok(pages)
+    }
+
+    /// Returns whether no event before `page` can be selected.
+    fn has_early_start(&self, page: &CoreEvents) -> bool {
+        let is_early =
+            |event: &Event| event.get_slot(self.client.parameters()) < self.cursor.first_slot;
+        page.range.get_indices().start == 0 || page.range.events.first().is_some_and(is_early)
     }
 
     /// Returns a page for each of `starts`, or none if the caller should plan again.
@@ -265,20 +317,23 @@ impl LedgerFollower {
         pages: Vec<CoreEvents>,
     ) -> Result<bool, Error> {
         let (first_retained, mut has_moved) = (self.update_start(), false);
-        if !self.merger.has_started() && self.cursor.first_slot < first_retained {
+        let is_start_expired = self.cursor.first_slot < first_retained;
+        if !self.merger.has_started() && is_start_expired && self.client.archive.is_none() {
             return Err(self.create_expiry_error(first_retained));
         }
         for (&(core, _), page) in starts.iter().zip(pages) {
             let continuity = self.merger.check_page(core, &page);
-            let is_early =
-                |event: &Event| event.get_slot(self.client.parameters()) < self.cursor.first_slot;
             match continuity {
                 Continuity::Extends => {}
                 Continuity::Forks => {
                     return Err(Error::LedgerFork { core, height: page.header.height });
                 }
-                Continuity::Skips if !page.range.events.first().is_some_and(is_early) => {
+                Continuity::Skips if !self.has_early_start(&page) => {
                     return Err(self.create_expiry_error(first_retained));
+                }
+                Continuity::Starts if !self.has_early_start(&page) => {
+                    let first_slot = self.cursor.first_slot;
+                    return Err(ArchiveError::LateStart { core, first_slot }.into());
                 }
                 Continuity::Starts | Continuity::Skips => {
                     self.cursor.trees.insert(core, get_start_tree(&page));
@@ -289,6 +344,27 @@ impl LedgerFollower {
             self.merger.add_page(core, &page);
         }
         Ok(has_moved)
+    }
+
+    /// Tries once to read the guarantee of the first step, with those of the next selected events.
+    async fn read_archived_guarantees(&mut self) -> Result<(), Error> {
+        let selected = self.steps.iter().filter(|step| self.is_selected(&step.event));
+        let reads = selected.take(MAX_GUARANTEE_COUNT).map(|step| {
+            self.client.read_archived_guarantee(step.tree.event_count - 1, step.event.entry)
+        });
+        let results = join_all(Vec::from_iter(reads)).await;
+        for (index, result) in results.into_iter().enumerate() {
+            match result {
+                Ok(guarantee) => _ = self.guarantees.insert(Entry::from(&guarantee), guarantee),
+                Err(_) if index > 0 => {}
+                Err(error) if error.is_archive_fault() => return Err(error),
+                Err(error) => {
+                    tracing::warn!(%error, "cannot read an archived report; retrying");
+                    sleep(RETRY_DELAY).await;
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Tries once to fetch the guarantee of `first`, with those of the next selected events.

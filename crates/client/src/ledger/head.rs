@@ -70,6 +70,10 @@ impl LedgerCache {
         self.state.lock().head.map(|head| head.get_position()).unwrap_or_default()
     }
 
+    pub(super) fn get_voter_keys(&self) -> Option<Arc<VoterKeys>> {
+        self.state.lock().keys.clone()
+    }
+
     pub(super) fn get_preferred_peer(&self) -> Option<PeerDetails> {
         self.state.lock().preferred_peer.clone().map(|(peer, _)| peer)
     }
@@ -254,7 +258,7 @@ impl Client {
     }
 
     /// Fetches the head, unless the known one is recent or has just been compared with others.
-    pub(super) async fn refresh_ledger_head(&self) -> Result<Header, Error> {
+    pub(crate) async fn refresh_ledger_head(&self) -> Result<Header, Error> {
         let sample_time = self.ledger.state.lock().sample_time;
         let is_sampled = sample_time.is_some_and(|time| time.elapsed() < HEAD_AGE_MARGIN);
         match self.get_ledger_head().filter(|head| is_sampled || self.is_head_recent(head)) {
@@ -352,7 +356,12 @@ impl Client {
         }
     }
 
-    fn has_present_signers(&self, present: &Epoch, voters: &Epoch, head: &CertifiedHeader) -> bool {
+    pub(super) fn has_present_signers(
+        &self,
+        present: &Epoch,
+        voters: &Epoch,
+        head: &CertifiedHeader,
+    ) -> bool {
         let is_present = |index: &ValIndex| {
             let signer = voters.roster().validators.get(usize::from(*index));
             signer.is_some_and(|signer| present.find_validator(&signer.ed25519).is_some())
@@ -362,13 +371,13 @@ impl Client {
                 >= self.parameters().quorum()
     }
 
-    /// Verifies `head` with the known BLS keys, or else with those of `peer`.
-    async fn verify_signatures(
+    /// Verifies `head` with the known BLS keys, or else with those of `peer`, and returns the keys.
+    pub(super) async fn verify_signatures(
         &self,
         peer: &PeerDetails,
         voters: &Epoch,
         head: CertifiedHeader,
-    ) -> Result<(), Failure> {
+    ) -> Result<Arc<VoterKeys>, Failure> {
         let (network_id, roster) = (self.network().id(), voters.roster().clone());
         let known = self.ledger.state.lock().keys.clone();
         let (keys, head, result) = run_blocking(Pool::Short, move || {
@@ -384,8 +393,8 @@ impl Client {
             Ok(()) => keys,
             Err(_) => self.fetch_voter_keys(peer, keys, head).await?,
         };
-        self.ledger.state.lock().keys = Some(keys);
-        Ok(())
+        self.ledger.state.lock().keys = Some(keys.clone());
+        Ok(keys)
     }
 
     /// Returns the roster of `known` with keys from `peer` that verify `head`.

@@ -9,7 +9,9 @@
 //! | `follower`, `merge`, `cursor` | The final order |
 //! | `proof` | Finality proofs |
 //! | `evm` | Heads, voters and proofs for a contract |
+//! | `archival` | The proofs that an archive keeps |
 
+mod archival;
 mod certification;
 mod cursor;
 mod events;
@@ -20,7 +22,7 @@ mod merge;
 mod proof;
 mod request;
 
-pub(crate) use self::head::LedgerCache;
+pub(crate) use self::{archival::ProvenEvents, head::LedgerCache};
 pub use self::{
     cursor::LedgerCursor,
     events::{ProvenSlots, Verdict},

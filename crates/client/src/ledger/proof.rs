@@ -39,6 +39,9 @@ impl Client {
                     return Ok(proof);
                 }
                 Some(_) => compaction_count += 1,
+                None if entry.anchor_slot < head.retained_start && self.archive.is_some() => {
+                    return Box::pin(self.read_archived_proof(entry)).await;
+                }
                 None if entry.anchor_slot < head.retained_start => {
                     let expiry_slot = self.parameters().get_expiry_slot(entry.anchor_slot);
                     let package = entry.package_hash.into();

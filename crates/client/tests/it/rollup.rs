@@ -41,6 +41,7 @@ fn create_sequencer_args(cluster: &Cluster) -> Args {
         follow: None,
         core: 1,
         first_slot: NonZero::<Slot>::MIN,
+        archive_url: None,
         directory,
         seed: 0,
         block_count: 0,

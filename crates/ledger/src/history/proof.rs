@@ -110,6 +110,20 @@ impl EventRange {
         self.start.compute_root()
     }
 
+    /// Returns the end of the largest complete subtree before the first event that has `index`.
+    pub fn find_peak_end(&self, index: u64) -> Option<u64> {
+        iterate_subtrees(0..self.start.leaf_count).map(|peak| peak.end).find(|&end| index < end)
+    }
+
+    /// Checks that the range ends at a [`Self::find_peak_end`] of the trusted range `later`, and is of
+    /// its tree. A few such steps lead from any trusted range to any earlier event.
+    pub fn verify_peak_end(&self, later: &Self) -> Result<(), InvalidProof> {
+        let end = self.verify_bounds(later.start.leaf_count)?;
+        let is_valid = end.checked_sub(1).and_then(|last| later.find_peak_end(last)) == Some(end)
+            && later.start.peaks.starts_with(&self.compute_frontier(end).peaks);
+        is_valid.then_some(()).ok_or(InvalidProof)
+    }
+
     /// Returns the root of the tree up to the last event, for a verified range.
     pub fn compute_end_root(&self) -> Hash {
         self.compute_frontier(self.get_indices().end).compute_root()

@@ -1,12 +1,17 @@
 //! What any client may ask a validator, and the proofs with which the validator answers.
 
+use std::ops::Range;
+
 use coreguard_protocol::{
     ChainSuffix, CoreIndex, EpochIndex, Parameters, Slot,
     codec::{Decode, Encode},
 };
 
 use super::{CertifiedHeader, CoreHistory, EventProof, InvalidProof, RangeProof, SummaryProof};
-use crate::{CoreSummary, Entry, Event, EventKind, EventRange, Header, KeyAnnouncement, Position};
+use crate::{
+    CoreSummary, Entry, Event, EventKind, EventRange, Header, KeyAnnouncement, Position,
+    tree::{fold_peaks, iterate_siblings, iterate_subtrees},
+};
 
 /// The most ranges of one read, with which its request is still a small message.
 pub const MAX_READ_RANGES: usize = 48;
@@ -165,6 +170,20 @@ impl RangeAnswer {
             || events.is_at_head()
             || events.has_passed_slot(query.end_slot);
         if has_valid_start && has_valid_end { Ok(events) } else { Err(InvalidProof) }
+    }
+
+    /// Returns the same proof with audit paths, if the range has exactly one event.
+    pub fn to_event_proof(&self) -> Option<EventProof> {
+        let RangeProof { range: EventRange { start, events }, later_roots } = &self.range;
+        let (&[event], index) = (&events[..], start.leaf_count) else { return None };
+        let (mut peaks, mut later_roots) = (start.peaks.clone(), &later_roots[..]);
+        let compute_root = |sibling: Range<u64>| match sibling.start < index {
+            true => peaks.pop(),
+            false => later_roots.split_off(..iterate_subtrees(sibling).count()).map(fold_peaks),
+        };
+        let path = iterate_siblings(index, self.summary.summary.event_count).map(compute_root);
+        let summary = self.summary.clone();
+        Some(EventProof { event, index, path: path.collect::<Option<_>>()?, summary })
     }
 }
 

@@ -159,6 +159,39 @@ fn every_event_and_range_is_proven_against_the_reference_root() {
 }
 
 #[test]
+fn range_of_one_event_converts_to_its_audit_paths() {
+    for head_slot in 0..24 {
+        let fixture = Fixture::new(head_slot.into(), head_slot);
+        let history = fixture.get_history();
+        for index in 0..=history.get_event_count() {
+            let start = RangeStart::Index(index);
+            let query = RangeQuery { core: CORE, start, end_slot: Slot::MAX, max_count: 1 };
+            let answer = history.answer_range(&query).unwrap();
+            assert_eq!(answer.to_event_proof(), history.prove_event(index));
+        }
+    }
+}
+
+#[test]
+fn peak_ends_lead_to_every_earlier_event_and_to_no_changed_one() {
+    let fixture = Fixture::new(1, 20);
+    let history = fixture.get_history();
+    let count = history.get_event_count();
+    for index in 0..count {
+        let mut trusted = history.read_range(count..count).unwrap();
+        while let Some(end) = trusted.find_peak_end(index) {
+            let range = history.read_range(end - 1..end).unwrap();
+            assert_eq!(range.verify_peak_end(&trusted), Ok(()));
+            assert!(
+                iterate_mutations(&range).all(|range| range.verify_peak_end(&trusted).is_err())
+            );
+            trusted = range;
+        }
+        assert_eq!(trusted.get_indices(), index..index + 1);
+    }
+}
+
+#[test]
 fn changed_proof_is_refused() {
     let fixture = Fixture::new(1, 20);
     let (history, header) = (fixture.get_history(), &fixture.trees.header);

@@ -4,6 +4,7 @@
 
 mod addresses;
 mod aggregators;
+mod archive;
 mod audits;
 mod authority;
 mod bad_input;

@@ -1,0 +1,210 @@
+//! Reads archived events, and verifies them against the present validators.
+//!
+//! Retired keys can sign any history. So a record's own head counts only while a quorum of its signers
+//! are present validators. Any other event must be a leaf of the tree in the present head, which
+//! takes at most one later event for each bit of the core's event count.
+
+use std::ops::Range;
+
+use coreguard_ledger::{
+    Certification, CoreEvents, Entry, EventKind, EventRange, FinalityProof, InvalidProof,
+};
+use coreguard_protocol::{
+    CoreIndex, EpochIndex, GuaranteeError, Slot, VerifiedGuarantee, messages::GuaranteeKey,
+};
+use coreguard_runtime::{Pool, run_blocking};
+use futures::{StreamExt, stream};
+
+use super::{
+    ArchiveError, ignore_fault,
+    objects::{EventRecord, Location},
+};
+use crate::{Client, Error};
+
+/// The events that are verified together. A page that ends at a multiple of it has a shorter link.
+const PAGE_LEN: u64 = 64;
+const MAX_CONCURRENT_READS: usize = 32;
+
+impl Client {
+    /// Returns the guarantee of the archived package that `key` names, once its certification is
+    /// verified. Of several packages with one segments root, it is any one, so its file may differ from
+    /// theirs. It fails with [`Error::Disputed`] for a package hash that has several certified reports.
+    pub async fn find_archived_guarantee(
+        &self,
+        key: GuaranteeKey,
+    ) -> Result<VerifiedGuarantee, Error> {
+        let archive = self.get_archive()?;
+        let locations = archive.load_locations(key).await?;
+        let (core, index) = locations[0];
+        let describe_damage = || ArchiveError::Damaged(archive.get_key_path(key));
+        self.check_core(core).map_err(|_| describe_damage())?;
+        let page = self.fetch_events(core, index..index.saturating_add(1)).await?;
+        let event = page.range.events.first().filter(|event| event.kind == EventKind::Certified);
+        let guarantee =
+            self.read_archived_guarantee(index, event.ok_or_else(describe_damage)?.entry).await?;
+        match key {
+            _ if !key.is_match(&guarantee) => Err(describe_damage().into()),
+            GuaranteeKey::Package(hash) if locations.len() > 1 => Err(Error::Disputed(hash)),
+            _ => Ok(guarantee),
+        }
+    }
+
+    /// Returns the archived guarantee of `entry`, which the event at `event_index` has certified.
+    pub async fn read_archived_guarantee(
+        &self,
+        event_index: u64,
+        entry: Entry,
+    ) -> Result<VerifiedGuarantee, Error> {
+        let (archive, location) = (self.get_archive()?, (entry.core, event_index));
+        let guarantee = (archive.load_record(location).await?.guarantee)
+            .ok_or(ArchiveError::NotCopied { core: entry.core, index: event_index })?;
+        let epochs = self.fetch_window_epochs(entry.anchor_slot).await?;
+        let schedule = self.schedule.clone();
+        let verify = move || VerifiedGuarantee::verify(&*schedule, guarantee);
+        match run_blocking(Pool::Short, verify).await {
+            Ok(guarantee) if Entry::from(&guarantee) == entry => Ok(guarantee),
+            Err(GuaranteeError::UnknownEpoch(epoch)) if epochs.contains(&epoch) => {
+                Err(Error::UnknownEpoch { epoch, end_epoch: self.schedule.end_epoch() })
+            }
+            _ => Err(ArchiveError::Damaged(archive.get_event_path(location)).into()),
+        }
+    }
+
+    /// Fetches the records of the signing window that starts at `anchor_slot`, and returns its epochs.
+    pub(crate) async fn fetch_window_epochs(
+        &self,
+        anchor_slot: Slot,
+    ) -> Result<Range<EpochIndex>, Error> {
+        let window = self.parameters().get_signing_window(anchor_slot);
+        let epochs = self.parameters().get_epoch_range(window.start..=window.end - 1);
+        self.fetch_epochs(epochs.clone()).await.map(|()| epochs)
+    }
+
+    /// Returns the proof that was archived with `entry`. Its voters may have retired since.
+    pub(crate) async fn read_archived_proof(&self, entry: Entry) -> Result<FinalityProof, Error> {
+        let (archive, key) = (self.get_archive()?, GuaranteeKey::Report(entry.report_hash.into()));
+        let location = (entry.core, archive.load_locations(key).await?[0].1);
+        let (record, _) = archive.load_event(self.parameters(), location).await?;
+        let (keys, voter_epoch) =
+            (archive.load_voter_keys(&record.keys_hash).await?, record.head.header.voter_epoch);
+        self.fetch_epochs(voter_epoch..voter_epoch.saturating_add(1)).await?;
+        let schedule = self.schedule.clone();
+        let verify = move || {
+            let certification =
+                Certification { head: record.head, event: record.proof.to_event_proof()? };
+            let proof = FinalityProof {
+                certification,
+                keys,
+                records: schedule.get_excerpt(&[voter_epoch]),
+            };
+            (proof.verify(&schedule).ok()?.event.entry == entry).then_some(proof)
+        };
+        let proof = run_blocking(Pool::Short, verify).await;
+        Ok(proof.ok_or_else(|| ArchiveError::Damaged(archive.get_event_path(location)))?)
+    }
+
+    /// Returns `page`, unless the validators have deleted the first of `indices` and the client has an
+    /// archive. Then its range is the verified start of `indices`, up to the first unreadable event.
+    pub(crate) async fn restore_events(
+        &self,
+        core: CoreIndex,
+        indices: Range<u64>,
+        page: CoreEvents,
+    ) -> Result<CoreEvents, Error> {
+        let page_end = (indices.start / PAGE_LEN + 1).saturating_mul(PAGE_LEN);
+        let indices = indices.start..indices.end.min(page.range.get_indices().start).min(page_end);
+        let Some(archive) = self.archive.as_ref().filter(|_| !indices.is_empty()) else {
+            return Ok(page);
+        };
+        let load = |index| archive.load_event(self.parameters(), (core, index));
+        let mut results = stream::iter(indices).map(load).buffered(MAX_CONCURRENT_READS);
+        let (mut last_record, mut range) = results.next().await.expect("indices is not empty")?;
+        while let Some(Ok((record, next))) = results.next().await
+            && range.verify_before(&next).is_ok()
+        {
+            range.events.extend(next.events);
+            last_record = record;
+        }
+        drop(results);
+        let EventRecord { head, keys_hash, .. } = last_record;
+        let load_keys = || async { archive.load_voter_keys(&keys_hash).await.ok() };
+        if !self.is_signed_by_present(&head, load_keys).await? {
+            let index = range.get_indices().end - 1;
+            self.link_range(core, &range, page.range).await.map_err(|error| match error {
+                Error::Archive(source) if !matches!(source, ArchiveError::Store { .. }) => {
+                    ArchiveError::Unlinked { core, index, source: source.into() }.into()
+                }
+                error => error,
+            })?;
+        }
+        Ok(CoreEvents { range, ..page })
+    }
+
+    /// Checks that the non-empty `range` is of the tree of the later range `trusted`.
+    async fn link_range(
+        &self,
+        core: CoreIndex,
+        range: &EventRange,
+        mut trusted: EventRange,
+    ) -> Result<(), Error> {
+        let index = range.get_indices().end - 1;
+        while let Some(end) = trusted.find_peak_end(index).filter(|&end| end > index + 1) {
+            trusted = self.read_peak_end((core, end - 1), &trusted).await?;
+        }
+        let path = self.get_archive()?.get_event_path((core, index));
+        Ok(range.verify_peak_end(&trusted).map_err(|InvalidProof| ArchiveError::Damaged(path))?)
+    }
+
+    /// Returns the event at `location`, which ends a complete subtree before `trusted`.
+    async fn read_peak_end(
+        &self,
+        location @ (core, index): Location,
+        trusted: &EventRange,
+    ) -> Result<EventRange, Error> {
+        let archive = self.get_archive()?;
+        let is_valid = |range: &EventRange| {
+            range.get_indices().eq([index]) && range.verify_peak_end(trusted).is_ok()
+        };
+        let error = match archive.load_event(self.parameters(), location).await {
+            Ok((_, range)) if is_valid(&range) => return Ok(range),
+            Ok(_) => ArchiveError::Damaged(archive.get_event_path(location)),
+            Err(error) => error,
+        };
+        let next = ignore_fault(archive.load_event(self.parameters(), (core, index + 1)).await)?;
+        if let Some(copy) = next.and_then(|(record, _)| record.previous).filter(is_valid) {
+            return Ok(copy);
+        }
+        let stored = self.fetch_stored_events(core, index..index + 1).await?.range;
+        Ok(Some(stored).filter(is_valid).ok_or(error)?)
+    }
+
+    /// Returns the unverified index of the last archived event of `core` before `first_slot`, or else
+    /// that of the first one.
+    pub(crate) async fn find_archived_start(
+        &self,
+        core: CoreIndex,
+        first_slot: Slot,
+    ) -> Result<u64, Error> {
+        let (archive, parameters) = (self.get_archive()?, self.parameters());
+        let progress = ignore_fault(archive.load_progress(core).await)?.unwrap_or_default();
+        let mut index = 0;
+        // An unreadable event may be on either side of `first_slot`, so the search tries both.
+        for is_unreadable_early in [true, false] {
+            let (mut indices, mut is_start_readable) = (progress.indices.clone(), true);
+            while indices.start.saturating_add(1) < indices.end {
+                let middle = indices.start.midpoint(indices.end);
+                let loaded = ignore_fault(archive.load_event(parameters, (core, middle)).await)?;
+                let slot = loaded.map(|(_, range)| range.events[0].get_slot(parameters));
+                match slot.map_or(is_unreadable_early, |slot| slot < first_slot) {
+                    true => (indices.start, is_start_readable) = (middle, slot.is_some()),
+                    false => indices.end = middle,
+                }
+            }
+            index = indices.start;
+            if is_start_readable {
+                break;
+            }
+        }
+        Ok(index)
+    }
+}

@@ -1,0 +1,432 @@
+//! Copies the events and the certified packages of one core.
+//!
+//! The progress is written after all objects of a batch, and every other object has the same meaning
+//! whoever writes it. So a crash repeats one batch, and several writers may share a store.
+
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
+
+use bytes::Bytes;
+use coreguard_coding::Exports;
+use coreguard_ledger::{
+    CoreEvents, Entry, Event, EventKind, EventRange, MAX_READ_RANGES, RangeStart,
+};
+use coreguard_protocol::{
+    CoreIndex, Hash, SEGMENT_LEN, Slot, VerifiedGuarantee, codec, messages::GuaranteeKey,
+};
+use coreguard_recovery::{Error::InvalidEncoding, SegmentSelection};
+use coreguard_runtime::{ByteBudget, Pool, run_blocking};
+use futures::future::try_join_all;
+
+use super::{
+    ArchiveError, ArchiveProgress, ArchiveSelection, ArchiveStore,
+    contents::encode_contents,
+    ignore_fault,
+    objects::{EventRecord, Location},
+};
+use crate::{Client, Error, PackageFilter, Source, ledger::ProvenEvents};
+
+/// The bundles and exports that are in progress. It admits three of the largest packages.
+const MAX_ACTIVE_LEN: usize = 80 << 20;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Outcome {
+    Complete,
+    Copied,
+    Pending,
+    Lost,
+}
+
+/// The events of one step, and what the validators have supplied for them.
+struct Batch {
+    page: CoreEvents,
+    guarantees: BTreeMap<Entry, VerifiedGuarantee>,
+}
+
+/// Copies one core's certified packages and their proofs to an [`ArchiveStore`].
+pub struct ArchiveWriter {
+    client: Client,
+    core: CoreIndex,
+    progress: ArchiveProgress,
+    saved_progress: Option<ArchiveProgress>,
+    saved_keys_hash: Option<Hash>,
+    budget: ByteBudget,
+    copied_count: u64,
+    lost_count: u64,
+}
+
+impl ArchiveWriter {
+    /// Resumes the archive of `core` in `store`, which must have the same `selection`, or starts one.
+    pub async fn open(
+        client: &Client,
+        store: Arc<dyn ArchiveStore>,
+        core: CoreIndex,
+        selection: ArchiveSelection,
+    ) -> Result<Self, Error> {
+        client.check_core(core)?;
+        let client = client.with_archive(store);
+        let saved_progress = match client.get_archive()?.load_progress(core).await {
+            Ok(ArchiveProgress { selection: saved, .. }) if saved != selection => {
+                return Err(ArchiveError::OtherSelection { core, saved }.into());
+            }
+            Err(ArchiveError::Missing(_)) => None,
+            Err(ArchiveError::Damaged(path)) => {
+                tracing::warn!(path, "the archive's progress is damaged; checking every event");
+                None
+            }
+            result => Some(result?),
+        };
+        let mut progress =
+            saved_progress.clone().unwrap_or(ArchiveProgress { selection, ..Default::default() });
+        if saved_progress.is_none() {
+            let index = find_start(&client, core, selection.first_slot).await?;
+            progress.indices = index..index;
+        }
+        Ok(Self {
+            client,
+            core,
+            progress,
+            saved_progress,
+            saved_keys_hash: None,
+            budget: ByteBudget::new(MAX_ACTIVE_LEN),
+            copied_count: 0,
+            lost_count: 0,
+        })
+    }
+
+    /// Returns the core that it copies.
+    pub fn core(&self) -> CoreIndex {
+        self.core
+    }
+
+    /// Returns the state after the last batch.
+    pub fn progress(&self) -> &ArchiveProgress {
+        &self.progress
+    }
+
+    /// Returns the number of packages whose data this writer has stored.
+    pub fn copied_count(&self) -> u64 {
+        self.copied_count
+    }
+
+    /// Returns the number of events that this writer has added to [`ArchiveProgress::lost`].
+    pub fn lost_count(&self) -> u64 {
+        self.lost_count
+    }
+
+    /// Makes every passed event pending, so that its objects are verified, and copied again if needed.
+    pub fn schedule_verification(&mut self) {
+        self.progress.lost.clear();
+        if !self.progress.indices.is_empty() {
+            self.progress.pending.insert(self.progress.indices.clone());
+        }
+    }
+
+    /// Copies the events up to the ledger's head, and then tries each earlier pending one once. An
+    /// unavailable package becomes pending, and an expired one is logged and becomes lost. After an
+    /// error or a cancellation, the next call continues.
+    pub async fn copy_to_head(&mut self) -> Result<(), Error> {
+        self.client.fetch_ledger_head().await?;
+        let head = self.client.fetch_stored_events(self.core, u64::MAX..u64::MAX).await?;
+        let (start, end) = (self.progress.indices.end, head.summary.event_count);
+        if start > end {
+            return Err(Error::LedgerFork { core: self.core, height: head.header.height });
+        }
+        let pending = self.progress.pending.iter().cloned();
+        for mut indices in Vec::from_iter(std::iter::once(start..end).chain(pending)) {
+            while !indices.is_empty() {
+                let batch_end = Box::pin(self.copy_batch(indices.clone())).await?;
+                self.progress.indices.end = self.progress.indices.end.max(batch_end);
+                self.save_progress().await?;
+                indices.start = batch_end;
+            }
+        }
+        self.save_progress().await
+    }
+
+    async fn save_progress(&mut self) -> Result<(), Error> {
+        if self.saved_progress.as_ref() != Some(&self.progress) {
+            self.client.get_archive()?.save_progress(self.core, &self.progress).await?;
+            self.saved_progress = Some(self.progress.clone());
+        }
+        Ok(())
+    }
+
+    /// Handles some of the first `indices`, and returns their end.
+    async fn copy_batch(&mut self, indices: Range<u64>) -> Result<u64, Error> {
+        let (client, core, start) = (&self.client.clone(), self.core, indices.start);
+        let page = client.fetch_stored_events(core, start..start + 1).await?;
+        let deleted = start..indices.end.min(page.range.get_indices().start);
+        let is_new = start >= self.progress.indices.end;
+        // One validator's word makes no gap, which would also unlink the earlier events.
+        let proven = if deleted.is_empty() || is_new {
+            let end = indices.end.min(start + MAX_READ_RANGES as u64);
+            match client.fetch_event_proofs(core, start..end).await {
+                Err(Error::LedgerUnavailable) if !deleted.is_empty() => None,
+                result => Some(result?),
+            }
+        } else {
+            None
+        };
+        let batch = match proven {
+            Some(proven) => self.copy_events(proven).await?,
+            None => match client.restore_events(core, deleted.clone(), page).await {
+                Ok(page) => Batch { page, guarantees: BTreeMap::new() },
+                Err(error) if error.is_archive_fault() => {
+                    let is_missing = matches!(error, Error::Archive(ArchiveError::Missing(_)));
+                    let end = if is_new && is_missing { deleted.end } else { start + 1 };
+                    self.record_loss(start..end, Some(error));
+                    return Ok(end);
+                }
+                Err(error) => return Err(error),
+            },
+        };
+        let indices = batch.page.range.get_indices();
+        let events = indices.clone().zip(&batch.page.range.events);
+        let copies = events.map(|(index, event)| self.copy_package(&batch, index, event));
+        let outcomes = try_join_all(Vec::from_iter(copies)).await?;
+        let mut start = indices.start;
+        for run in outcomes.chunk_by(PartialEq::eq) {
+            let indices = start..start + run.len() as u64;
+            start = indices.end;
+            self.progress.pending.remove(indices.clone());
+            match run[0] {
+                Outcome::Complete => {}
+                Outcome::Copied => self.copied_count += run.len() as u64,
+                Outcome::Pending => self.progress.pending.insert(indices),
+                Outcome::Lost => self.record_loss(indices, None),
+            }
+        }
+        Ok(indices.end)
+    }
+
+    fn record_loss(&mut self, indices: Range<u64>, cause: Option<Error>) {
+        tracing::error!(
+            "the archive has a gap: events {} to {} of core {} have expired, and it has no intact \
+             copy of their packages{}",
+            indices.start,
+            indices.end - 1,
+            self.core,
+            cause.map(|error| format!(": {error}")).unwrap_or_default()
+        );
+        self.lost_count += indices.end - indices.start;
+        self.progress.pending.remove(indices.clone());
+        self.progress.lost.insert(indices);
+    }
+
+    fn is_selected(&self, event: &Event) -> bool {
+        event.kind == EventKind::Certified
+            && event.entry.anchor_slot >= self.progress.selection.first_slot
+    }
+
+    /// Writes the record of each of the `proven` events.
+    async fn copy_events(&mut self, proven: ProvenEvents) -> Result<Batch, Error> {
+        let ProvenEvents { page, head, keys, proofs } = proven;
+        let (client, core, indices) = (&self.client.clone(), self.core, page.range.get_indices());
+        let (archive, keys) = (client.get_archive()?, keys.iterate_announcements().cloned());
+        let keys_hash = archive.save_voter_keys(keys.collect(), self.saved_keys_hash).await?;
+        self.saved_keys_hash = Some(keys_hash);
+
+        let before = indices.start.saturating_sub(1)..indices.start;
+        let previous = client.fetch_stored_events(core, before.clone()).await?.range;
+        let previous =
+            Some(previous).filter(|range| range.get_indices() == before && !before.is_empty());
+        let previous_events = [previous].into_iter().chain(page.range.split(1).map(Some));
+        let guarantees = self.fetch_guarantees(&page).await?;
+        let events = indices.zip(&page.range.events).zip(proofs).zip(previous_events);
+        let writes = events.map(|(((index, event), proof), previous)| {
+            let is_selected = self.is_selected(event);
+            let guarantee = guarantees.get(&event.entry).filter(|_| is_selected);
+            let guarantee = guarantee.map(|guarantee| guarantee.guarantee().clone());
+            let record = EventRecord { head: head.clone(), keys_hash, proof, previous, guarantee };
+            async move {
+                // Even a damaged record may have the last copy of its report.
+                if is_selected && record.guarantee.is_none() {
+                    match archive.load_record((core, index)).await {
+                        Err(ArchiveError::Missing(_)) | Ok(EventRecord { guarantee: None, .. }) => {
+                        }
+                        Err(ArchiveError::Damaged(_)) | Ok(_) => return Ok(()),
+                        Err(error) => return Err(error),
+                    }
+                }
+                let path = archive.get_event_path((core, index));
+                archive.put_value(&path, codec::encode(&record)).await
+            }
+        });
+        try_join_all(Vec::from_iter(writes)).await?;
+        Ok(Batch { page, guarantees })
+    }
+
+    /// Returns the guarantees of the selected events that the validators or the archive have.
+    async fn fetch_guarantees(
+        &self,
+        page: &CoreEvents,
+    ) -> Result<BTreeMap<Entry, VerifiedGuarantee>, Error> {
+        let (client, events) = (&self.client, page.range.get_indices().zip(&page.range.events));
+        let selected = Vec::from_iter(events.filter(|(_, event)| self.is_selected(event)));
+        let is_retained = |entry: &Entry| entry.anchor_slot >= page.header.retained_start;
+        let entries = selected.iter().map(|(_, event)| event.entry);
+        let found = match &Vec::from_iter(entries.filter(is_retained))[..] {
+            [] => &Vec::new(),
+            entries => &client.request_guarantees(entries).await.unwrap_or_default(),
+        };
+        let lookups = selected.iter().map(|&(index, &Event { entry, .. })| async move {
+            let has_entry = |guarantee: &VerifiedGuarantee| Entry::from(guarantee) == entry;
+            let mut guarantee = found.iter().find(|each| has_entry(each)).cloned();
+            if guarantee.is_none() {
+                guarantee = ignore_fault(client.read_archived_guarantee(index, entry).await)?;
+            }
+            if guarantee.is_none() && is_retained(&entry) {
+                let lookup = client.find_guarantee(GuaranteeKey::Report(entry.report_hash.into()));
+                guarantee = Box::pin(lookup).await.ok().filter(has_entry);
+            }
+            Ok::<_, Error>(guarantee.map(|guarantee| (entry, guarantee)))
+        });
+        Ok(try_join_all(Vec::from_iter(lookups)).await?.into_iter().flatten().collect())
+    }
+
+    /// Stores the package of `event` unless the archive has it. It fails only if a retry may succeed.
+    async fn copy_package(
+        &self,
+        batch: &Batch,
+        index: u64,
+        event: &Event,
+    ) -> Result<Outcome, Error> {
+        if !self.is_selected(event) {
+            return Ok(Outcome::Complete);
+        }
+        let (client, location, entry) = (&self.client, (self.core, index), event.entry);
+        let is_expired = entry.anchor_slot < batch.page.header.retained_start;
+        let failure = if is_expired { Outcome::Lost } else { Outcome::Pending };
+        let guarantee = match batch.guarantees.get(&entry) {
+            Some(guarantee) => Some(guarantee.clone()),
+            None => ignore_fault(client.read_archived_guarantee(index, entry).await)?,
+        };
+        let Some(guarantee) = &guarantee else { return Ok(failure) };
+        let filter = PackageFilter { cores: [].into(), builder: self.progress.selection.builder };
+        if !filter.is_match(guarantee) {
+            return Ok(Outcome::Complete);
+        }
+        let outcome = self.copy_contents(location, guarantee, is_expired).await?;
+        self.save_package_locations(batch, location, entry).await?;
+        // Of several packages with one root, a lookup needs one whose contents are stored.
+        if matches!(outcome, Outcome::Complete | Outcome::Copied) && guarantee.export_count() > 0 {
+            let archive = client.get_archive()?;
+            let path = archive.get_key_path(GuaranteeKey::SegmentsRoot(guarantee.segments_root()));
+            archive.put_value(&path, codec::encode(&vec![location])).await?;
+        }
+        Ok(outcome)
+    }
+
+    async fn copy_contents(
+        &self,
+        location @ (core, index): Location,
+        guarantee: &VerifiedGuarantee,
+        is_expired: bool,
+    ) -> Result<Outcome, Error> {
+        let client = &self.client;
+        let exports_len = usize::from(guarantee.export_count()) * SEGMENT_LEN;
+        let bundle_len = guarantee.report().package_spec.len as usize;
+        let _permit = self.budget.acquire(bundle_len + exports_len).await;
+        if (is_expired || index < self.progress.indices.end)
+            && Box::pin(self.is_stored(location, guarantee)).await?
+        {
+            return Ok(Outcome::Complete);
+        }
+        if is_expired {
+            return Ok(Outcome::Lost);
+        }
+        let (bundle, exports) = match Box::pin(self.fetch_contents(guarantee)).await {
+            Ok(contents) => contents,
+            Err(error) => {
+                tracing::warn!(core, index, %error, "cannot copy a package; retrying");
+                return Ok(Outcome::Pending);
+            }
+        };
+        let (code, owned, archive) =
+            (client.parameters().code(), guarantee.clone(), client.get_archive()?);
+        let encode = move || encode_contents(code, (location, &owned), bundle, &exports);
+        let path = archive.get_key_path(GuaranteeKey::Report(guarantee.report_hash()));
+        archive.put_parts(&path, run_blocking(Pool::Short, encode).await).await?;
+        Ok(Outcome::Copied)
+    }
+
+    /// Makes the package hash of `entry` lead to its event.
+    async fn save_package_locations(
+        &self,
+        batch: &Batch,
+        location: Location,
+        entry: Entry,
+    ) -> Result<(), Error> {
+        let (archive, key) =
+            (self.client.get_archive()?, GuaranteeKey::Package(entry.package_hash.into()));
+        let saved = ignore_fault(archive.load_locations(key).await)?.unwrap_or_default();
+        // A second location tells a reader that guarantors have signed different reports.
+        let mut other = None;
+        for &candidate in saved.iter().filter(|&&candidate| candidate != location) {
+            let loaded = archive.load_event(self.client.parameters(), candidate).await;
+            let is_rival = |(_, range): (_, EventRange)| {
+                range.events[0].entry.package_hash == entry.package_hash
+            };
+            other = other.or(ignore_fault(loaded)?.is_some_and(is_rival).then_some(candidate));
+        }
+        let mut events = batch.page.range.get_indices().zip(&batch.page.range.events);
+        let concurrent = events.find(|&(index, event)| {
+            index != location.1
+                && event.kind == EventKind::Certified
+                && event.entry.package_hash == entry.package_hash
+        });
+        let other = other.or(concurrent.map(|(index, _)| (self.core, index)));
+        let mut locations = Vec::from_iter(other.into_iter().chain([location]));
+        locations.sort_unstable();
+        if locations != saved {
+            archive.put_value(&archive.get_key_path(key), codec::encode(&locations)).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns whether the archive has the intact contents of `guarantee`.
+    async fn is_stored(
+        &self,
+        location: Location,
+        guarantee: &VerifiedGuarantee,
+    ) -> Result<bool, Error> {
+        let key = GuaranteeKey::Report(guarantee.report_hash());
+        let saved = ignore_fault(self.client.get_archive()?.load_locations(key).await)?;
+        Ok(saved == Some(vec![location])
+            && ignore_fault(self.client.read_archived_package(guarantee).await)?.is_some())
+    }
+
+    /// Returns the bundle and the exports. The bundle is empty if only the exports can be rebuilt.
+    async fn fetch_contents(
+        &self,
+        guarantee: &VerifiedGuarantee,
+    ) -> Result<(Bytes, Exports), Error> {
+        let client = &self.client;
+        let fetch = || async move {
+            let options = client.prepare_read([guarantee], Source::Any).await?;
+            Ok(client.recovery.fetch_package(guarantee, options).await?)
+        };
+        match client.run_with_clock_sync(fetch).await {
+            Err(Error::Recovery(InvalidEncoding { .. })) => {}
+            result => return result,
+        }
+        let indices = (0..guarantee.export_count()).collect();
+        let selection = SegmentSelection { guarantees: vec![guarantee.clone()], indices };
+        let segments = client.fetch_selection(selection, Source::Any).await?;
+        let exports = run_blocking(Pool::Short, || Exports::new(segments)).await;
+        Ok((Bytes::new(), exports.expect("a guarantee's export count is within the limit")))
+    }
+}
+
+/// Returns the index of an event of `core` before `first_slot`, or else zero.
+async fn find_start(client: &Client, core: CoreIndex, first_slot: Slot) -> Result<u64, Error> {
+    let head = client.refresh_ledger_head().await?;
+    let start = match first_slot < head.retained_start {
+        true => RangeStart::Index(0),
+        false => RangeStart::Slot(first_slot),
+    };
+    let page = client.fetch_event_pages(head.get_position(), &[(core, start)], Slot::MAX).await?;
+    let is_early = |event: &Event| event.get_slot(client.parameters()) < first_slot;
+    let range = &page[0].range;
+    Ok(if range.events.first().is_some_and(is_early) { range.get_indices().start } else { 0 })
+}
