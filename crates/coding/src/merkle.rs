@@ -4,12 +4,12 @@
 //! `ceil(n / 2)`. A node over one leaf is that leaf, unhashed. Every level is therefore complete
 //! down to the *bottom* level, whose nodes cover one or two leaves each.
 
-use std::ops::Range;
+use std::{cmp::Reverse, ops::Range};
 
 use crate::blake2b::{NODE_PREFIX, TreeStep, hash_all, hash_into, hash_trees};
 use crate::{HASH_LEN, Hash, ZERO_HASH};
 
-/// [`compute_roots`] splits fewer trees into this many subtrees, so that few SIMD lanes are idle.
+/// [`compute_equal_roots`] splits fewer trees into this many subtrees, so that few SIMD lanes are idle.
 const MIN_SUBTREE_COUNT: usize = 128;
 
 /// One edge of the path from the root to a leaf.
@@ -88,23 +88,57 @@ impl<Leaves: AsRef<[u8]>> Tree<Leaves> {
     }
 }
 
-/// Returns the root of each of one or more `trees`, which have the same number of leaves: two or
-/// more, or none for a zero root.
+/// Returns the root of each of `trees`, which have two or more leaves, or none for a zero root.
 pub(crate) fn compute_roots(trees: &[&[u8]], leaf_len: usize) -> Vec<Hash> {
+    let mut order = Vec::from_iter((0..trees.len()).filter(|&index| !trees[index].is_empty()));
+    order.sort_by_key(|&index| Reverse(trees[index].len()));
+    let (mut roots, mut small_indices) = (vec![ZERO_HASH; trees.len()], Vec::new());
+    let mut set_roots = |indices: &[usize], compute: fn(&[&[u8]], usize) -> Vec<Hash>| {
+        let selected = Vec::from_iter(indices.iter().map(|&index| trees[index]));
+        indices.iter().zip(compute(&selected, leaf_len)).for_each(|(&i, root)| roots[i] = root);
+    };
+    for group in order.chunk_by(|&left, &right| trees[left].len() == trees[right].len()) {
+        if group.len() * trees[group[0]].len() < 2 * MIN_SUBTREE_COUNT * leaf_len {
+            small_indices.extend(group);
+        } else {
+            set_roots(group, compute_equal_roots);
+        }
+    }
+    set_roots(&small_indices, compute_small_roots);
+    roots
+}
+
+/// Hashes `trees`, which are in descending order of length, level by level from the bottom. The nodes
+/// of all trees share the lanes.
+fn compute_small_roots(trees: &[&[u8]], leaf_len: usize) -> Vec<Hash> {
+    let get_width = |tree: &[u8]| ((tree.len() / leaf_len).next_power_of_two() / 2).max(2);
+    let mut bottom_leaves = Vec::with_capacity(trees.iter().map(|tree| get_width(tree)).sum());
+    for tree in trees {
+        bottom_leaves.extend(slice_level(tree, leaf_len, get_width(tree)));
+    }
+    let mut bottom = vec![ZERO_HASH; bottom_leaves.len()];
+    let mut nodes = vec![ZERO_HASH; bottom.len() / 2];
+    hash_uneven_levels(&bottom_leaves, leaf_len, &mut bottom, &mut nodes);
+    let (mut roots, mut parents, mut hashed_width) = (vec![ZERO_HASH; trees.len()], bottom, 2);
+    for (tree, root) in trees.iter().zip(&mut roots).rev() {
+        // Each remaining tree has an even number of nodes, until the last one has only its root.
+        while hashed_width < get_width(tree) {
+            parents.truncate(nodes.len() / 2);
+            hash_pairs(&nodes, &mut parents);
+            (nodes, parents, hashed_width) = (parents, nodes, 2 * hashed_width);
+        }
+        *root = nodes.pop().expect("each remaining tree has a node");
+    }
+    roots
+}
+
+/// Hashes one or more `trees` of equal length, with one subtree in each lane.
+fn compute_equal_roots(trees: &[&[u8]], leaf_len: usize) -> Vec<Hash> {
     let leaf_count = trees[0].len() / leaf_len;
-    if leaf_count == 0 {
-        return vec![ZERO_HASH; trees.len()];
-    }
-    // The narrow levels of three or more trees share the lanes.
-    if trees.len() < 3 && trees.len() * leaf_count < 2 * MIN_SUBTREE_COUNT {
-        return trees.iter().map(|tree| Tree::new(tree, leaf_len).root()).collect();
-    }
     // Each subtree keeps two or more leaves, so that its root is a digest.
     let max_width = 1 << (leaf_count / 2).ilog2();
     let width = MIN_SUBTREE_COUNT.div_ceil(trees.len()).next_power_of_two().min(max_width);
-    let level = list_level(leaf_count, width);
-    let subtrees =
-        Vec::from_iter(trees.iter().flat_map(|tree| slice_level(tree, leaf_len, &level)));
+    let subtrees = Vec::from_iter(trees.iter().flat_map(|tree| slice_level(tree, leaf_len, width)));
 
     // All lanes run one program, and the subtrees of a level have at most two sizes.
     let mut nodes = vec![ZERO_HASH; subtrees.len()];
@@ -126,21 +160,19 @@ pub(crate) fn compute_roots(trees: &[&[u8]], leaf_len: usize) -> Vec<Hash> {
     nodes
 }
 
-/// Returns the leaves under each node of the level that has `width` nodes, a power of two.
-fn list_level(leaf_count: usize, width: usize) -> Vec<Range<usize>> {
-    let mut level = Vec::from_iter(std::iter::once(0..leaf_count));
-    while level.len() < width {
-        level = level.iter().map(split_leaves).collect::<Vec<_>>().into_flattened();
-    }
-    level
+/// Iterates over the leaves under each node of the level that has `width` nodes, a power of two.
+fn slice_level(mut leaves: &[u8], leaf_len: usize, width: usize) -> impl Iterator<Item = &[u8]> {
+    let (leaf_count, depth) = (leaves.len() / leaf_len, width.ilog2());
+    (0..width).map(move |index| {
+        // Each split gives its odd leaf to the left, so the nodes get theirs in bit-reversed order.
+        let rank = index.reverse_bits().unbounded_shr(usize::BITS - depth);
+        let len = ((leaf_count + width - 1 - rank) >> depth) * leaf_len;
+        leaves.split_off(..len).expect("the nodes' lengths add up to that of `leaves`")
+    })
 }
 
-fn slice_level<'a>(
-    leaves: &'a [u8],
-    leaf_len: usize,
-    level: &[Range<usize>],
-) -> impl Iterator<Item = &'a [u8]> {
-    level.iter().map(move |node| &leaves[node.start * leaf_len..node.end * leaf_len])
+fn hash_pairs(children: &[Hash], parents: &mut [Hash]) {
+    hash_into(Some(NODE_PREFIX), children.as_flattened().chunks_exact(2 * HASH_LEN), parents);
 }
 
 /// Appends the nodes over two or more `leaves` in post-order.
@@ -161,30 +193,33 @@ fn append_tree_steps(program: &mut Vec<TreeStep>, leaves: Range<usize>, leaf_len
 /// Hashes one tree of `leaf_count >= 2` leaves level by level, and returns its nodes in heap order.
 fn hash_levels(leaves: &[u8], leaf_len: usize, leaf_count: usize) -> Vec<Hash> {
     let mut width = leaf_count.next_power_of_two() / 2;
-    let bottom_leaves =
-        Vec::from_iter(slice_level(leaves, leaf_len, &list_level(leaf_count, width)));
+    let bottom_leaves = Vec::from_iter(slice_level(leaves, leaf_len, width));
     let mut nodes = vec![ZERO_HASH; 2 * width];
 
     if leaf_count.is_power_of_two() {
         hash_into(Some(NODE_PREFIX), bottom_leaves, &mut nodes[width..]);
     } else {
-        hash_uneven_levels(&bottom_leaves, leaf_len, &mut nodes);
+        let (parents, bottom) = nodes[width / 2..].split_at_mut(width / 2);
+        hash_uneven_levels(&bottom_leaves, leaf_len, bottom, parents);
         width /= 2;
     }
     while width > 1 {
         let (parents, children) = nodes[width / 2..2 * width].split_at_mut(width / 2);
-        hash_into(Some(NODE_PREFIX), children.as_flattened().chunks_exact(2 * HASH_LEN), parents);
+        hash_pairs(children, parents);
         width /= 2;
     }
     nodes
 }
 
 /// Hashes a bottom level that contains single leaves, and the level above it.
-fn hash_uneven_levels(bottom_leaves: &[&[u8]], leaf_len: usize, nodes: &mut [Hash]) {
-    let width = bottom_leaves.len();
-    let (parents, bottom) = nodes[width / 2..].split_at_mut(width / 2);
-    let pairs: Vec<_> =
-        bottom_leaves.iter().copied().filter(|node| node.len() > leaf_len).collect();
+fn hash_uneven_levels(
+    bottom_leaves: &[&[u8]],
+    leaf_len: usize,
+    bottom: &mut [Hash],
+    parents: &mut [Hash],
+) {
+    let (width, mut pairs) = (bottom_leaves.len(), Vec::with_capacity(bottom_leaves.len()));
+    pairs.extend(bottom_leaves.iter().copied().filter(|node| node.len() > leaf_len));
     let mut pair_digests = vec![ZERO_HASH; pairs.len()];
     hash_into(Some(NODE_PREFIX), pairs, &mut pair_digests);
 
@@ -204,4 +239,40 @@ fn hash_uneven_levels(bottom_leaves: &[&[u8]], leaf_len: usize, nodes: &mut [Has
     offsets.push(messages.len());
     let siblings = offsets.windows(3).step_by(2).map(|bounds| &messages[bounds[0]..bounds[2]]);
     hash_into(Some(NODE_PREFIX), siblings, parents);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{SimdLevel, blake2b::hash_one};
+
+    /// The Gray Paper's definition.
+    fn compute_node(leaves: &[u8], leaf_len: usize) -> Vec<u8> {
+        if leaves.len() == leaf_len {
+            return leaves.to_vec();
+        }
+        let (left, right) = leaves.split_at((leaves.len() / leaf_len).div_ceil(2) * leaf_len);
+        let children = [left, right].map(|child| compute_node(child, leaf_len));
+        hash_one(Some(NODE_PREFIX), &children.concat()).to_vec()
+    }
+
+    #[test]
+    fn trees_of_mixed_lengths_get_their_own_roots() {
+        let mut bytes = Vec::new();
+        (0..1_000u32).for_each(|index| bytes.extend(hash_one(None, &index.to_le_bytes())));
+        let all_counts = Vec::from_iter((2..300).map(|count| count * 7 % 298 + 2));
+        let mixed_counts = [vec![], vec![0], vec![2, 0, 130, 3, 130, 2, 33, 0, 5], all_counts];
+        for (leaf_counts, leaf_len) in mixed_counts.iter().flat_map(|c| [(c, 12), (c, 76)]) {
+            let trees = (leaf_counts.iter().enumerate())
+                .map(|(offset, leaf_count)| &bytes[offset..][..leaf_count * leaf_len]);
+            let trees = Vec::from_iter(trees);
+            let expected = Vec::from_iter(trees.iter().map(|tree| match tree {
+                [] => ZERO_HASH,
+                _ => compute_node(tree, leaf_len).try_into().unwrap(),
+            }));
+            for level in SimdLevel::list_supported() {
+                assert_eq!(level.run_with(|| compute_roots(&trees, leaf_len)), expected);
+            }
+        }
+    }
 }

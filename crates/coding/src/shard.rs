@@ -158,9 +158,8 @@ impl ShardClaim<'_> {
         std::ptr::eq(&data[..], &self.shard.bundle_shard[..]).then_some(*hash)
     }
 
-    /// Returns the length of one leaf, and of all leaves, of the tree over the segment shards.
-    fn get_tree_shape(&self) -> (usize, usize) {
-        (self.commitment.code.segment_shard_len(), self.shard.segment_shards.len())
+    fn get_leaf_len(&self) -> usize {
+        self.commitment.code.segment_shard_len()
     }
 }
 
@@ -192,18 +191,21 @@ fn compute_digests(claims: &[&ShardClaim]) -> Vec<ShardDigest> {
         .map(|claim| &claim.shard.bundle_shard[..]);
     let mut hashes = hash_many(&Vec::from_iter(unhashed)).into_iter();
 
-    let mut trees_by_shape = BTreeMap::<_, Vec<&[u8]>>::new();
+    let mut trees_by_leaf_len = BTreeMap::<_, Vec<&[u8]>>::new();
     for claim in claims {
-        trees_by_shape.entry(claim.get_tree_shape()).or_default().push(&claim.shard.segment_shards);
+        trees_by_leaf_len
+            .entry(claim.get_leaf_len())
+            .or_default()
+            .push(&claim.shard.segment_shards);
     }
-    let mut roots_by_shape: BTreeMap<_, _> = (trees_by_shape.into_iter())
-        .map(|(shape @ (leaf_len, _), trees)| (shape, compute_roots(&trees, leaf_len).into_iter()))
+    let mut roots_by_leaf_len: BTreeMap<_, _> = (trees_by_leaf_len.into_iter())
+        .map(|(leaf_len, trees)| (leaf_len, compute_roots(&trees, leaf_len).into_iter()))
         .collect();
 
     let to_digest = |claim: &&ShardClaim| {
         Some(ShardDigest {
             bundle_shard_hash: claim.get_known_hash().or_else(|| hashes.next())?,
-            segment_shards_root: roots_by_shape.get_mut(&claim.get_tree_shape())?.next()?,
+            segment_shards_root: roots_by_leaf_len.get_mut(&claim.get_leaf_len())?.next()?,
         })
     };
     claims.iter().map(to_digest).collect::<Option<_>>().expect("every shard was hashed")
