@@ -1,6 +1,6 @@
 //! Guarantees: a work report with the signatures of two or three of its core's guarantors.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
 use coreguard_coding::{Commitment, hash_many};
@@ -52,6 +52,8 @@ pub fn get_guarantee_message(report_hash: WorkReportHash) -> Vec<u8> {
 
 /// Returns whether `report` and the data that it commits to are within the Gray Paper's limits.
 pub fn is_within_limits(report: &WorkReport) -> bool {
+    // The library derives it from the lengths of all of a package's types.
+    static MAX_BUNDLE_LEN: LazyLock<usize> = LazyLock::new(max_bundle_size);
     let spec = &report.package_spec;
     let sum_loads = |get_value: fn(&RefineLoad) -> u32| {
         let values = report.results.iter().map(|digest| get_value(&digest.refine_load));
@@ -66,7 +68,7 @@ pub fn is_within_limits(report: &WorkReport) -> bool {
         && sum_loads(|load| load.extrinsic_size) <= jam_types::max_input()
         && sum_loads(|load| load.exports.into()) == u32::from(spec.exports_count)
         && u32::from(spec.exports_count) <= jam_types::max_exports()
-        && (1..=max_bundle_size()).contains(&(spec.len as usize))
+        && (1..=*MAX_BUNDLE_LEN).contains(&(spec.len as usize))
         && report.dep_count() <= jam_types::max_dependencies()
         && report.check_size()
 }

@@ -9,6 +9,8 @@ mod avx2;
 mod ifma;
 mod key_cache;
 #[cfg(target_arch = "x86_64")]
+mod powers;
+#[cfg(target_arch = "x86_64")]
 mod signing;
 
 use curve25519_dalek::{
@@ -111,10 +113,14 @@ mod tests {
         is_valid
     }
 
-    /// Checks `claim` beside a valid one against the library's single verification.
+    /// Checks `claim` in each lane, beside valid ones, against the library's single verification.
     fn check_agreement(claim: SignedMessage) -> bool {
         let is_valid = claim.is_valid();
-        assert_eq!(check_batch(&[sign_claim(0), claim.clone()]), is_valid, "{claim:?}");
+        for lane in 0..8 {
+            let mut claims = vec![sign_claim(0); lane.max(1)];
+            claims.insert(lane, claim.clone());
+            assert_eq!(check_batch(&claims), is_valid, "{claim:?} in lane {lane}");
+        }
         is_valid
     }
 

@@ -51,11 +51,16 @@ impl Table {
 /// Returns the encoding of each of `scalars` times the base point.
 ///
 /// Two signatures with one nonce and different points reveal the key. So this returns `None` if a
-/// result is not on the curve, as it would not be after a fault in the arithmetic.
+/// result is not on the curve, as after an inexact product or a damaged row of the table. As in other
+/// implementations, a hardware fault that changes a scalar or a digit is not detected.
 #[target_feature(enable = "avx2,fma")]
 pub fn multiply_base(scalars: &[Scalar]) -> Option<Vec<[u8; 32]>> {
     static TABLE: OnceLock<Table> = OnceLock::new();
-    let table = TABLE.get_or_init(|| Table::new());
+    multiply_with_table(TABLE.get_or_init(|| Table::new()), scalars)
+}
+
+#[target_feature(enable = "avx2,fma")]
+fn multiply_with_table(table: &Table, scalars: &[Scalar]) -> Option<Vec<[u8; 32]>> {
     let mut groups = vec![[[0; 33]; LANE_COUNT]; scalars.len().div_ceil(LANE_COUNT)];
     for (bytes, scalar) in groups.as_flattened_mut().iter_mut().zip(scalars) {
         bytes[..32].copy_from_slice((scalar + table.bias).as_bytes());
@@ -115,7 +120,10 @@ fn select_entries(row: &Row, digits: __m256i) -> Addends {
 mod tests {
     use curve25519_dalek::EdwardsPoint;
 
-    use super::{super::run_if_supported, *};
+    use super::{
+        super::{field::ONE, run_if_supported},
+        *,
+    };
 
     #[test]
     fn every_entry_of_the_table_gives_the_library_product() {
@@ -129,6 +137,18 @@ mod tests {
             }
             let expected = scalars.iter().map(|scalar| EdwardsPoint::mul_base(scalar).compress().0);
             assert_eq!(multiply_base(&scalars), Some(expected.collect()));
+        });
+    }
+
+    #[test]
+    fn damaged_table_gives_no_product() {
+        run_if_supported!(for (row_index, coordinate) in [(0, 0), (25, 1), (50, 2)] {
+            let (mut table, scalars) = (Table::new(), [Scalar::from(7u8).invert()]);
+            assert!(multiply_with_table(&table, &scalars).is_some());
+            for Addends(values) in &mut table.rows[row_index] {
+                values[coordinate] = values[coordinate].add(&Field::broadcast(&ONE));
+            }
+            assert_eq!(multiply_with_table(&table, &scalars), None);
         });
     }
 }

@@ -10,6 +10,7 @@
 use std::arch::x86_64::*;
 
 use super::LANE_COUNT;
+use crate::batch::powers;
 
 pub const LIMB_COUNT: usize = 6;
 const FIRST_BITS: [i32; LIMB_COUNT + 1] = [0, 43, 85, 128, 170, 213, 255];
@@ -321,21 +322,15 @@ impl Field {
     /// Returns `self^((p - 5) / 8)`, where that exponent is `2^252 - 3`.
     #[target_feature(enable = "avx2,fma")]
     pub fn raise_to_root_exponent(&self) -> Self {
-        // The exponent of `ones_N` is `2^N - 1`.
-        let ones_2 = self.square_and_multiply(1, self);
-        let ones_5 = ones_2.square_and_multiply(2, &ones_2).square_and_multiply(1, self);
-        let ones_10 = ones_5.square_and_multiply(5, &ones_5);
-        let ones_25 = ones_10.square_and_multiply(10, &ones_10).square_and_multiply(5, &ones_5);
-        let ones_50 = ones_25.square_and_multiply(25, &ones_25);
-        let ones_100 = ones_50.square_and_multiply(50, &ones_50);
-        let ones_200 = ones_100.square_and_multiply(100, &ones_100);
-        ones_200.square_and_multiply(50, &ones_50).square_and_multiply(2, self)
+        powers::raise_to_root_exponent(self, |base, count, factor| {
+            base.square_and_multiply(count, factor)
+        })
     }
 
     /// Returns `self^(p - 2)`.
     #[target_feature(enable = "avx2,fma")]
     pub fn invert(&self) -> Self {
-        self.raise_to_root_exponent().square_and_multiply(3, &self.square_and_multiply(1, self))
+        powers::invert(self, |base, count, factor| base.square_and_multiply(count, factor))
     }
 
     /// Inverts each of `values`, none of which may be zero, with one exponentiation.

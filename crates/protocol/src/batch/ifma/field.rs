@@ -3,6 +3,7 @@
 use std::arch::x86_64::*;
 
 use super::LANE_COUNT;
+use crate::batch::powers;
 
 pub const LIMB_COUNT: usize = 5;
 const RADIX: u32 = 51;
@@ -170,21 +171,15 @@ impl Field {
     /// Returns `self^((p - 5) / 8)`, where that exponent is `2^252 - 3`.
     #[target_feature(enable = "avx512ifma")]
     pub fn raise_to_root_exponent(self) -> Self {
-        // The exponent of `ones_N` is `2^N - 1`.
-        let ones_2 = self.square_and_multiply(1, self);
-        let ones_5 = ones_2.square_and_multiply(2, ones_2).square_and_multiply(1, self);
-        let ones_10 = ones_5.square_and_multiply(5, ones_5);
-        let ones_25 = ones_10.square_and_multiply(10, ones_10).square_and_multiply(5, ones_5);
-        let ones_50 = ones_25.square_and_multiply(25, ones_25);
-        let ones_100 = ones_50.square_and_multiply(50, ones_50);
-        let ones_200 = ones_100.square_and_multiply(100, ones_100);
-        ones_200.square_and_multiply(50, ones_50).square_and_multiply(2, self)
+        powers::raise_to_root_exponent(&self, |base, count, factor| {
+            base.square_and_multiply(count, *factor)
+        })
     }
 
     /// Returns `self^(p - 2)`.
     #[target_feature(enable = "avx512ifma")]
     pub fn invert(self) -> Self {
-        self.raise_to_root_exponent().square_and_multiply(3, self.square_and_multiply(1, self))
+        powers::invert(&self, |base, count, factor| base.square_and_multiply(count, *factor))
     }
 
     /// Returns the limbs of the representative below `p`.
