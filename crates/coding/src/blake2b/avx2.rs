@@ -4,7 +4,7 @@
 use std::arch::x86_64::*;
 
 use super::assembly::apply_avx2_round;
-use super::lanes::{Lanes, Quad};
+use super::lanes::{Lanes, QUAD_LEN, Quad, copy_padded_blocks};
 use super::{Prefix, TreeStep, kernel, tree};
 use crate::Hash;
 
@@ -52,7 +52,31 @@ impl Lanes for Avx2 {
                 // SAFETY: a quad has 32 bytes.
                 rows[lane] = _mm256_loadu_si256(get_quad(lane).as_ptr().cast());
             }
-            transpose_words(rows).map(Self)
+            transpose_words(rows)
+        }
+    }
+
+    #[inline(always)]
+    unsafe fn load_padded_blocks(inputs: &[&[u8]], offset: isize) -> [Self; 16] {
+        let lens = [inputs[0].len(), inputs[1].len(), inputs[2].len(), inputs[3].len()];
+        // A mask selects four bytes at a time, which suits the nodes of a tree.
+        if !(lens[0] | lens[1] | lens[2] | lens[3] | offset.unsigned_abs()).is_multiple_of(4) {
+            return unsafe { copy_padded_blocks(inputs, offset) };
+        }
+        let max_len = lens[0].max(lens[1]).max(lens[2]).max(lens[3]);
+        unsafe {
+            let mut words = [Self::splat(0); 16];
+            for (index, words) in words.as_chunks_mut().0.iter_mut().enumerate() {
+                let offset = offset + (index * QUAD_LEN) as isize;
+                if max_len as isize > offset {
+                    let mut rows = [_mm256_setzero_si256(); 4];
+                    for lane in 0..4 {
+                        rows[lane] = load_masked(inputs[lane], offset);
+                    }
+                    *words = transpose_words(rows);
+                }
+            }
+            words
         }
     }
 
@@ -62,7 +86,7 @@ impl Lanes for Avx2 {
             let rows = transpose_words([a.0, b.0, c.0, d.0]);
             for lane in 0..4 {
                 // SAFETY: a digest has 32 bytes.
-                _mm256_storeu_si256(digests[lane].as_mut_ptr().cast(), rows[lane]);
+                _mm256_storeu_si256(digests[lane].as_mut_ptr().cast(), rows[lane].0);
             }
         }
     }
@@ -109,16 +133,32 @@ impl Lanes for Avx2 {
     }
 }
 
+/// Returns the 32 bytes at `offset`, with zeros for each four that are not all inside `input`.
+#[inline]
+#[target_feature(enable = "avx2")]
+fn load_masked(input: &[u8], offset: isize) -> __m256i {
+    let clamp = |position: isize| _mm256_set1_epi32(position.clamp(0, QUAD_LEN as isize) as i32);
+    let (start, end) = (clamp(-offset), clamp(input.len() as isize - offset));
+    let first_bytes = _mm256_setr_epi32(0, 4, 8, 12, 16, 20, 24, 28);
+    let last_bytes = _mm256_add_epi32(first_bytes, _mm256_set1_epi32(3));
+    let mask = _mm256_andnot_si256(
+        _mm256_cmpgt_epi32(start, first_bytes),
+        _mm256_cmpgt_epi32(end, last_bytes),
+    );
+    // SAFETY: the mask selects only bytes of `input`, and no others are accessed.
+    unsafe { _mm256_maskload_epi32(input.as_ptr().wrapping_offset(offset).cast(), mask) }
+}
+
 /// Transposes a 4 x 4 matrix of 64-bit words.
 #[inline]
 #[target_feature(enable = "avx2")]
-fn transpose_words([a, b, c, d]: [__m256i; 4]) -> [__m256i; 4] {
+fn transpose_words([a, b, c, d]: [__m256i; 4]) -> [Avx2; 4] {
     let (even_ab, odd_ab) = (_mm256_unpacklo_epi64(a, b), _mm256_unpackhi_epi64(a, b));
     let (even_cd, odd_cd) = (_mm256_unpacklo_epi64(c, d), _mm256_unpackhi_epi64(c, d));
     [
-        _mm256_permute2x128_si256::<0x20>(even_ab, even_cd),
-        _mm256_permute2x128_si256::<0x20>(odd_ab, odd_cd),
-        _mm256_permute2x128_si256::<0x31>(even_ab, even_cd),
-        _mm256_permute2x128_si256::<0x31>(odd_ab, odd_cd),
+        Avx2(_mm256_permute2x128_si256::<0x20>(even_ab, even_cd)),
+        Avx2(_mm256_permute2x128_si256::<0x20>(odd_ab, odd_cd)),
+        Avx2(_mm256_permute2x128_si256::<0x31>(even_ab, even_cd)),
+        Avx2(_mm256_permute2x128_si256::<0x31>(odd_ab, odd_cd)),
     ]
 }

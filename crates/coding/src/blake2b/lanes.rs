@@ -49,17 +49,8 @@ pub trait Lanes: Copy {
     /// bytes outside an input. `offset` is above `-BLOCK_LEN`.
     #[inline(always)]
     unsafe fn load_padded_blocks(inputs: &[&[u8]], offset: isize) -> [Self; 16] {
-        let padding_len = offset.min(0).unsigned_abs();
-        let mut buffers = [ZERO_BLOCK; MAX_LANE_COUNT];
-        let mut blocks = [&ZERO_BLOCK; MAX_LANE_COUNT];
-        for (lane, buffer) in buffers[..Self::COUNT].iter_mut().enumerate() {
-            let remainder = inputs[lane].get(offset.max(0) as usize..).unwrap_or_default();
-            let len = remainder.len().min(BLOCK_LEN - padding_len);
-            buffer[padding_len..][..len].copy_from_slice(&remainder[..len]);
-            blocks[lane] = buffer;
-        }
         // SAFETY: the caller guarantees the CPU features.
-        unsafe { Self::load_blocks(&blocks) }
+        unsafe { copy_padded_blocks(inputs, offset) }
     }
 
     /// Writes lane `i` of `words` to `digests[i]`.
@@ -101,6 +92,22 @@ pub trait Lanes: Copy {
     ) {
         kernel::apply_rounds(v, block);
     }
+}
+
+/// The default for [`Lanes::load_padded_blocks`], with the same requirement.
+#[inline(always)]
+pub unsafe fn copy_padded_blocks<L: Lanes>(inputs: &[&[u8]], offset: isize) -> [L; 16] {
+    let padding_len = offset.min(0).unsigned_abs();
+    let mut buffers = [ZERO_BLOCK; MAX_LANE_COUNT];
+    let mut blocks = [&ZERO_BLOCK; MAX_LANE_COUNT];
+    for (lane, buffer) in buffers[..L::COUNT].iter_mut().enumerate() {
+        let remainder = inputs[lane].get(offset.max(0) as usize..).unwrap_or_default();
+        let len = remainder.len().min(BLOCK_LEN - padding_len);
+        buffer[padding_len..][..len].copy_from_slice(&remainder[..len]);
+        blocks[lane] = buffer;
+    }
+    // SAFETY: the caller guarantees the CPU features.
+    unsafe { L::load_blocks(&blocks) }
 }
 
 impl Lanes for u64 {

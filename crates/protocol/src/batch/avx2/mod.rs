@@ -75,7 +75,7 @@ fn check_sum(equations: &[Equation]) -> Option<bool> {
     let mut nonces = Vec::with_capacity(equations.len() + LANE_COUNT);
     for group in equations.chunks(LANE_COUNT) {
         let encodings = Vec::from_iter(group.iter().map(|equation| equation.nonce));
-        nonces.extend(Points::decompress(&encodings)?.to_addends().split_lanes());
+        nonces.extend(Points::decompress(&encodings)?.compute_addends().split_lanes());
     }
     let mut sum = Sum::new(keys.len() * (MULTIPLE_COUNT + 1), keys.len() * MAX_TERMS_PER_EQUATION);
     let (mut rng, mut base_scalar) = (rand::rng(), Scalar::ZERO);
@@ -114,7 +114,7 @@ fn decode_odd_multiples<const COUNT: usize>(
             multiples[index].add(&doubled);
         }
         Points::normalize_all(&mut multiples);
-        let lanes = multiples.map(|points| points.to_addends().split_lanes());
+        let lanes = multiples.map(|points| points.compute_addends().split_lanes());
         decoded.extend((0..group.len()).map(|lane| lanes.map(|addends| addends[lane])));
     }
     Some(decoded)

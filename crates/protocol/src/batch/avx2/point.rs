@@ -162,7 +162,7 @@ impl Points {
     }
 
     #[target_feature(enable = "avx2,fma")]
-    pub fn to_addends(&self) -> Addends {
+    pub fn compute_addends(&self) -> Addends {
         let scaled_t = self.t.multiply(&Field::broadcast(&TWICE_D));
         Addends([self.y.add(&self.x), self.y.subtract(&self.x), scaled_t])
     }
@@ -171,7 +171,7 @@ impl Points {
     pub fn add(&mut self, other: &Self) {
         // The formula has `z` only in this product.
         self.z = self.z.multiply(&other.z);
-        self.add_normalized(&other.to_addends());
+        self.add_normalized(&other.compute_addends());
     }
 
     /// Adds points whose `z` is one.
@@ -206,7 +206,7 @@ impl Points {
 
     #[target_feature(enable = "avx2,fma")]
     pub fn split_lanes(&self) -> [SingleAddend; LANE_COUNT] {
-        let Addends([sum, difference, scaled_t]) = self.to_addends();
+        let Addends([sum, difference, scaled_t]) = self.compute_addends();
         let [a, b, c, d] = Field::transpose([&difference, &sum, &self.z.add(&self.z), &scaled_t]);
         [SingleAddend(a), SingleAddend(b), SingleAddend(c), SingleAddend(d)]
     }
