@@ -113,3 +113,27 @@ These are single runs that did not alternate, so they do not replace the table a
 | 7ca1b54f, without LTO | 14 slots | 78.4 | 532 | 61 |
 | 7b138577, without LTO, beside compilers | 14 slots | 71.3 | 867 | 77 |
 | e7770fb3 | The whole scenario, which passes | 78.8 | 860 | 79, of 80 allowed |
+
+## Fourth attempt: the compute pools
+The difference was near zero with AVX-512 and 13 without, which had been put down to the Ed25519 batches alone. **A part of the ledger also depended on AVX-512.** Each entry updates the state's LtHash four times, with 2 KB of BLAKE3's extended output, and that library vectorizes this only for AVX-512. No profile showed it, because all were taken with AVX-512. It was found by reading the library's dispatch.
+
+| 2 KB for one member, µs on the Xeon | Shortest |
+|---|---|
+| BLAKE3 with AVX-512, and with AVX2 forced | 0.5, 2.7 |
+| ChaCha20 of the crates `chacha20` and `rand_chacha` | 1.8, 3.8 |
+| AES-256-CTR of the crate `aes` | 2.8 |
+| AES-256-CTR of AWS-LC, which was chosen | 0.75 |
+
+The gains are unit costs on the Xeon with AVX2 forced, times the counts of `full-count`. [The page on packages](package-cost.md#ed25519-without-avx-512) has the unit costs.
+
+| Change | Count per validator and slot | ms, computed |
+|---|---|---|
+| Ed25519 batches in AVX2 lanes | About 740 signatures | 10 |
+| The LtHash from AES | 1,360 updates | 2.6, and -0.3 with AVX-512 |
+| Assurances signed in lanes | 340 | 1.9 |
+| Small trees share the hash lanes | 340 shards | 0.3 |
+| One encoding of a guarantee, and one reading of the clock per commit | 340 | Not timed; at most 1 by the profile |
+
+Nothing is verified twice, except that a relay checks the tenth of the guarantees that it forwards. A guarantor checks only a sample of about 34 assurances.
+
+BLS is unchanged, and with about 8 ms is now the largest item on the pool `short`. A witness from the leader could replace the final exponentiation and save about 1.2 ms, and the field in AVX2 lanes could save more. Both would replace `blst`'s pairing by our own.

@@ -1,5 +1,5 @@
-//! The batch equation in four lanes of AVX2 with FMA, which is over twice as fast as `curve25519-dalek`. See
-//! `journal/package-cost.md`.
+//! The batch equation in four lanes of AVX2 with FMA, which is about twice as fast as
+//! `curve25519-dalek`. It also computes the nonces of signatures. See `journal/package-cost.md`.
 //!
 //! Four nonces are decompressed at once. A key is cached with its odd multiples. A nonce needs no
 //! multiples, because its weight is sparse.
