@@ -163,6 +163,11 @@ impl IncomingCall {
         self.answer.is_some()
     }
 
+    /// Sends an empty reply, where a stream would end without a message.
+    pub fn acknowledge(mut self) {
+        self.answer = Some(Ok(Bytes::new()));
+    }
+
     /// Tells the caller `code`.
     pub fn refuse(mut self, code: u64) {
         self.answer = Some(Err(code));

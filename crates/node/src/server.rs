@@ -2,9 +2,9 @@
 
 use std::{panic::AssertUnwindSafe, sync::Arc};
 
-use coreguard_network::Endpoint;
+use coreguard_network::{Endpoint, IncomingCall};
 use coreguard_protocol::{
-    Reason,
+    Reason, Refusal,
     messages::{NodeStatus, ProcessInfo, kind},
 };
 use coreguard_request::{Method, methods};
@@ -77,7 +77,12 @@ impl Server {
     pub async fn serve(self: Arc<Self>, endpoint: Endpoint, supervisor: Supervisor) {
         let (chain, assurer) = (self.chain.clone(), self.assurer.clone());
         let calls = CallServer::new(chain, endpoint.clone(), assurer, self.aggregator.clone());
-        supervisor.spawn("calls", calls.serve());
+        let ledger = self.ledger.clone();
+        let handle_other = move |call: IncomingCall| match call.kind {
+            kind::LEDGER => ledger.handle_call(call),
+            _ => call.refuse(Refusal::from(Reason::Unsupported).to_stream_code()),
+        };
+        supervisor.spawn("calls", calls.serve(handle_other));
         while let Some(incoming) = endpoint.accept().await {
             let (server, mut request) = (self.clone(), Request::new(incoming));
             supervisor.spawn("stream handler", async move {

@@ -263,6 +263,7 @@ impl Cluster {
         self.next_client_index += 1;
         let schedule = Arc::new(Schedule::new(self.schedule.network().clone()));
         let socket = self.network.bind(self.next_client_index, self.link);
+        let socket = self.cpus.get_client_process(self.next_client_index).wrap_socket(socket);
         let config = ClientConfig {
             clock: self.client_clock.clone(),
             seed: self.rng.random::<[u8; 32]>().into(),

@@ -20,7 +20,10 @@ use coreguard_network::quinn::{
 };
 use coreguard_node::TaskGate;
 use parking_lot::Mutex;
-use tokio::{task::yield_now, time::sleep};
+use tokio::{
+    task::yield_now,
+    time::{Instant, sleep, sleep_until},
+};
 
 use crate::HostIndex;
 
@@ -62,6 +65,16 @@ struct State {
     last_virtual_time: Duration,
     /// The processes that wait for a turn.
     wakers: BTreeMap<HostIndex, Vec<Waker>>,
+    starved_hosts: BTreeMap<HostIndex, StarvedHost>,
+}
+
+/// A host that gets no CPU at some times, whatever the others do.
+#[derive(Debug)]
+struct StarvedHost {
+    /// How many times its cost each operation takes.
+    cost_factor: u32,
+    blocked_until: Instant,
+    wakers: Vec<Waker>,
 }
 
 impl SharedCpus {
@@ -72,8 +85,23 @@ impl SharedCpus {
         }
     }
 
+    /// Gives `host` a CPU of its own, on which each operation takes `cost_factor` times its cost.
+    pub fn set_cost_factor(&self, host: HostIndex, cost_factor: u32) {
+        self.0.lock().get_starved_host(host).cost_factor = cost_factor;
+    }
+
+    /// Stops `host` for `duration`, as a hypervisor does. Of a client, only the socket stops.
+    pub fn stall_host(&self, host: HostIndex, duration: Duration) {
+        self.0.lock().get_starved_host(host).block_for(duration);
+    }
+
     pub(crate) fn get_process(&self, host: HostIndex) -> Process {
-        Process { cpus: self.clone(), host }
+        Process { cpus: self.clone(), host, is_validator: true }
+    }
+
+    /// Returns a process that does not use the shared CPUs.
+    pub(crate) fn get_client_process(&self, host: HostIndex) -> Process {
+        Process { is_validator: false, ..self.get_process(host) }
     }
 
     async fn run_scheduler(self) {
@@ -98,7 +126,19 @@ impl SharedCpus {
     }
 }
 
+impl StarvedHost {
+    fn block_for(&mut self, duration: Duration) {
+        self.blocked_until = self.blocked_until.max(Instant::now()) + duration;
+    }
+}
+
 impl State {
+    fn get_starved_host(&mut self, host: HostIndex) -> &mut StarvedHost {
+        let create =
+            || StarvedHost { cost_factor: 0, blocked_until: Instant::now(), wakers: Vec::new() };
+        self.starved_hosts.entry(host).or_insert_with(create)
+    }
+
     fn start_tick(&mut self) {
         let supply = TICK.mul_f64(self.count.unwrap_or_default());
         self.used_time_limit = self.used_time_limit.min(self.used_time) + supply;
@@ -118,11 +158,12 @@ impl State {
     }
 }
 
-/// One validator's use of the [`SharedCpus`].
+/// One host's use of the [`SharedCpus`].
 #[derive(Clone, Debug)]
 pub(crate) struct Process {
     cpus: SharedCpus,
     host: HostIndex,
+    is_validator: bool,
 }
 
 impl Process {
@@ -138,14 +179,40 @@ impl Process {
 
     fn charge(&self, cost: Duration) {
         let state = &mut *self.cpus.0.lock();
-        if state.count.is_some() {
+        if self.is_validator && state.count.is_some() {
             state.charge(self.host, cost);
+        }
+        if let Some(host) = state.starved_hosts.get_mut(&self.host) {
+            host.block_for(cost * host.cost_factor);
         }
     }
 
+    /// Waits while this is a starved host that is blocked beyond the present tick.
+    fn poll_unblocked(&self, context: &mut Context) -> Poll<()> {
+        let state = &mut *self.cpus.0.lock();
+        let host = state.starved_hosts.get_mut(&self.host);
+        let Some(host) = host.filter(|host| host.blocked_until > Instant::now() + TICK) else {
+            return Poll::Ready(());
+        };
+        if host.wakers.is_empty() {
+            let (process, end) = (self.clone(), host.blocked_until);
+            tokio::spawn(async move {
+                sleep_until(end).await;
+                let state = &mut *process.cpus.0.lock();
+                state.get_starved_host(process.host).wakers.drain(..).for_each(Waker::wake);
+            });
+        }
+        host.wakers.push(context.waker().clone());
+        Poll::Pending
+    }
+
     fn poll_turn(&self, context: &mut Context) -> Poll<()> {
+        ready!(self.poll_unblocked(context));
         let (state, host) = (&mut *self.cpus.0.lock(), self.host);
-        if state.count.is_none() || state.turns.get(&host).is_some_and(|&turn| turn < TIME_SLICE) {
+        if !self.is_validator
+            || state.count.is_none()
+            || state.turns.get(&host).is_some_and(|&turn| turn < TIME_SLICE)
+        {
             return Poll::Ready(());
         }
         let virtual_time = state.virtual_times.entry(host).or_default();
@@ -168,6 +235,12 @@ impl TaskGate for Process {
     }
 }
 
+impl UdpPoller for Process {
+    fn poll_writable(self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        self.poll_unblocked(context).map(Ok)
+    }
+}
+
 #[derive(Debug)]
 struct Socket {
     socket: Arc<dyn AsyncUdpSocket>,
@@ -178,10 +251,13 @@ struct Socket {
 
 impl AsyncUdpSocket for Socket {
     fn create_io_poller(self: Arc<Self>) -> Pin<Box<dyn UdpPoller>> {
-        self.socket.clone().create_io_poller()
+        Box::pin(self.process.clone())
     }
 
     fn try_send(&self, transmit: &Transmit) -> io::Result<()> {
+        if self.process.poll_unblocked(&mut Context::from_waker(Waker::noop())).is_pending() {
+            return Err(io::ErrorKind::WouldBlock.into());
+        }
         self.process.charge(DATAGRAM_COST);
         self.socket.try_send(transmit)
     }

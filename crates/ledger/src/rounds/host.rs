@@ -10,7 +10,7 @@ use parking_lot::{Mutex, RwLock};
 
 use crate::{
     AuthorityUpdate, Certificate, CertifiedBlock, Entry, Envelope, Event, EventRange, EventTrees,
-    Holdings, Origin, Permission, Snapshot, State, Voters,
+    Holdings, Message, Origin, Permission, Snapshot, State, Subject, Voters,
 };
 
 /// The validator around a [`Replica`](crate::Replica).
@@ -129,10 +129,28 @@ pub struct Effects {
     pub records: Vec<Record>,
     /// Whether the log must instead be replaced by [`Replica::create_checkpoint`](crate::Replica::create_checkpoint).
     pub needs_checkpoint: bool,
-    /// To be sent once the log is durable. Only a `Status` may be sent before that.
+    /// To be sent once the log is durable. A `Status` may be sent even if it cannot be written.
     pub messages: Vec<(Recipient, Envelope)>,
     /// Validators that claim a later head, whose blocks or snapshot should be fetched.
     pub sync_peers: Vec<Public>,
     /// The blocks that have become final, in order. A snapshot leaves a gap.
     pub blocks: Vec<FinalBlock>,
+}
+
+impl Effects {
+    /// Removes the messages that need not wait for `records`, provided that all earlier records are
+    /// durable. Anyone may pass on a certificate, so it only waits for this validator's own vote in it.
+    pub fn take_early_messages(&mut self) -> Vec<(Recipient, Envelope)> {
+        let is_vote_for = |record: &Record, subject| {
+            matches!(
+                (record, subject),
+                (Record::Prevote, Subject::Prevote(_)) | (Record::Lock(_), Subject::Precommit(_))
+            )
+        };
+        let is_early = |(_, envelope): &mut (Recipient, Envelope)| {
+            matches!(&envelope.message, Message::Certificate(certificate)
+                if !self.records.iter().any(|record| is_vote_for(record, certificate.ballot.subject)))
+        };
+        self.messages.extract_if(.., is_early).collect()
+    }
 }

@@ -15,6 +15,8 @@ pub const ATTEMPT_INTERVAL: Duration = Duration::from_secs(1);
 pub const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 const BASE_TIMEOUT: Duration = Duration::from_secs(2);
+/// It covers an intercontinental round trip, two writes of the log, and the broadcast of a proposal.
+const MIN_PROPOSAL_TIMEOUT: Duration = Duration::from_millis(750);
 const TIMEOUT_PER_ROUND: Duration = Duration::from_millis(500);
 /// Rounds after this one take as long as it does.
 const MAX_BACKOFF_ROUND: Round = 120;
@@ -34,11 +36,28 @@ pub fn select_leader(state: &State, round: Round, attempt: u32) -> ValIndex {
 
 /// Returns how long the leader of `round` may be silent.
 pub fn get_round_timeout(state: &State, round: Round) -> Duration {
+    BASE_TIMEOUT + TIMEOUT_PER_ROUND * round.min(MAX_BACKOFF_ROUND) + get_missing_key_time(state)
+}
+
+/// Returns when a voter that enters `round` at `now` stops waiting for the leader's first message.
+/// A round without a proposal has no work to lose, so round zero waits less than a block's interval.
+pub fn get_proposal_deadline(
+    state: &State,
+    round: Round,
+    now: Duration,
+    due_time: Duration,
+) -> Duration {
+    if round > 0 || state.header().height == 0 {
+        return now.max(due_time) + get_round_timeout(state, round);
+    }
+    let timeout = (state.get_block_interval() * 3 / 4).clamp(MIN_PROPOSAL_TIMEOUT, BASE_TIMEOUT);
+    due_time.max(now + get_collection_time(0)) + timeout + get_missing_key_time(state)
+}
+
+fn get_missing_key_time(state: &State) -> Duration {
     let missing_count =
         state.parameters().quorum().saturating_sub(state.voters().count_listed_keys());
-    BASE_TIMEOUT
-        + TIMEOUT_PER_ROUND * round.min(MAX_BACKOFF_ROUND)
-        + TIMEOUT_PER_MISSING_KEY * missing_count as u32
+    TIMEOUT_PER_MISSING_KEY * missing_count as u32
 }
 
 /// Returns how long the leader of `round` waits for the statements and locks of slow voters.

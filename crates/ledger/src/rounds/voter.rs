@@ -212,7 +212,7 @@ impl Voter {
         self.round.deadline = match is_leader_down && context.own_index.is_some() {
             true => context.now,
             false => {
-                context.now.max(self.due_time) + timing::get_round_timeout(context.state, round)
+                timing::get_proposal_deadline(context.state, round, context.now, self.due_time)
             }
         };
     }
@@ -254,12 +254,13 @@ impl Voter {
     }
 
     fn sign_common_statement(&mut self, context: &mut Context, leader: Public, common: &Statement) {
-        if !std::mem::replace(&mut self.round.has_signed_common, true)
-            && self
-                .statement
-                .as_ref()
-                .is_some_and(|own| own.statement.implies(common, context.state))
-        {
+        if std::mem::replace(&mut self.round.has_signed_common, true) {
+            return;
+        }
+        // The leader may ask before the block is due.
+        let timeout = timing::get_round_timeout(context.state, self.get_round());
+        self.round.deadline = self.round.deadline.max(context.now + timeout);
+        if self.statement.as_ref().is_some_and(|own| own.statement.implies(common, context.state)) {
             let payload = common.to_payload(&context.state.hash());
             let signature = context.identity.secret.sign(&payload, context.has_listed_key());
             context.send_message(leader, Message::Signature(signature));

@@ -152,13 +152,17 @@ impl<'a> Run<'a> {
             && process.node.replica.get_position().height > 0
             && self.rng.random_bool(0.003)
         {
-            // A crash during the write keeps some records, and sends no message.
+            // A crash during the write keeps some records, and sends only the early messages.
             let mut effects = process.node.replica.take_effects();
+            let early_messages = effects.take_early_messages();
             let is_appended = !effects.needs_checkpoint;
             effects.records.truncate(self.rng.random_range(0..=effects.records.len()));
             process.node.log.extend(effects.records.into_iter().filter(|_| is_appended));
             process.node.restart_process(self.fixture);
             (process.wake_time, process.confirmation_time) = (self.now, self.now + TICK * 2);
+            for (recipient, envelope) in early_messages {
+                self.send_message(process_index, &recipient, &envelope);
+            }
             return effects.blocks.iter().for_each(|last| self.check_block(&last.block));
         }
         let effects = process.node.flush_effects();

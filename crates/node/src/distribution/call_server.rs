@@ -1,5 +1,5 @@
 //! Serves the calls of other validators in one task: small shards (CE 204), and assurances for the
-//! aggregator (CE 255). The endpoint bounds their memory.
+//! aggregator (CE 255). It passes on those of other kinds. The endpoint bounds their memory.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -49,8 +49,9 @@ impl CallServer {
         Self { chain, endpoint, assurer, aggregator, notifications, limiters: Mutex::default() }
     }
 
-    /// Returns when the endpoint closes.
-    pub async fn serve(self) {
+    /// Returns when the endpoint closes. `handle_other` gets the calls of other kinds.
+    pub async fn serve(self, handle_other: impl Fn(IncomingCall) + Sync) {
+        let route_call = |call| self.route_call(call, &handle_other);
         let mut batches = FuturesUnordered::new();
         loop {
             tokio::select! {
@@ -66,7 +67,7 @@ impl CallServer {
                 calls = self.endpoint.accept_calls() => {
                     let Some(calls) = calls else { return };
                     let (pushes, arrivals): (Vec<_>, _) =
-                        calls.into_iter().filter_map(|call| self.route_call(call)).unzip();
+                        calls.into_iter().filter_map(route_call).unzip();
                     if !pushes.is_empty() {
                         batches.push(self.assurer.store_all(arrivals).map(|permits| (pushes, permits)));
                     }
@@ -76,14 +77,21 @@ impl CallServer {
     }
 
     /// Returns a well-formed push, and ends any other call.
-    fn route_call(&self, call: IncomingCall) -> Option<(PendingPush, Arrival)> {
+    fn route_call(
+        &self,
+        call: IncomingCall,
+        handle_other: impl Fn(IncomingCall),
+    ) -> Option<(PendingPush, Arrival)> {
         let parsed = match call.kind {
             kind::PUSH_SHARD => parse_push(&call),
             kind::AGGREGATE_ASSURANCES => {
                 self.aggregator.handle_call(&self.chain, &call);
                 return None;
             }
-            _ => Err(Reason::Unsupported.into()),
+            _ => {
+                handle_other(call);
+                return None;
+            }
         };
         match parsed {
             Ok((guarantee, shard, aggregator)) => {

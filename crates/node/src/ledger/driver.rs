@@ -1,5 +1,5 @@
 //! The one task that owns the replica. Each step handles all waiting input in a blocking job. Its
-//! messages leave once its records are in the log.
+//! votes and proposals leave once its records are in the log.
 
 use std::{
     sync::{Arc, atomic::Ordering},
@@ -8,16 +8,13 @@ use std::{
 
 use bytes::Bytes;
 use coreguard_ledger::{
-    AuthorityUpdate, BlockError, CertifiedBlock, Effects, FinalBlock, Header, Host,
-    MAX_REQUEST_LEN, Message, Recipient, Record, Replica, Request, State, Update, VoterLock,
-    VoterSecret,
+    AuthorityUpdate, BlockError, CertifiedBlock, Effects, Envelope, FinalBlock, Header, Host,
+    Message, Recipient, Record, Replica, Request, State, Update, VoterLock, VoterSecret,
 };
-use coreguard_network::{PeerDetails, TrafficClass};
-use coreguard_protocol::{ChainView, Public, Validator, codec, messages::kind};
-use coreguard_request::{Method, call_short, format::Raw};
+use coreguard_network::PeerDetails;
+use coreguard_protocol::{ChainView, Public, Validator, codec};
 use coreguard_runtime::{Pool, run_blocking, run_durable_write};
 use coreguard_store::CheckpointLog;
-use futures::{StreamExt, stream::FuturesUnordered};
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 use tokio::{
@@ -26,7 +23,6 @@ use tokio::{
 };
 
 use super::{EventStore, Ledger};
-use crate::timing::MESSAGE_TIMEOUT;
 
 const LOG_NAME: &str = "ledger";
 /// A peer that is further behind gets a snapshot, which at full load has the size of 130 blocks.
@@ -38,18 +34,9 @@ const MAX_COMMANDS_PER_STEP: usize = 2_048;
 const MAX_DEFERRED_APPEND_COUNT: u32 = 64;
 const OPEN_RETRY_DELAY: Duration = Duration::from_secs(5);
 
-/// A request of CE 226 without a reply.
-struct Delivery;
-
-impl Method for Delivery {
-    const KIND: u8 = kind::LEDGER;
-    type Request = Raw<MAX_REQUEST_LEN>;
-    type Reply = ();
-}
-
 pub enum Command {
-    /// An encoded [`Request::Deliver`] from a validator. The sender is dropped once it is handled.
-    Deliver(Public, Bytes, oneshot::Sender<()>),
+    /// An encoded [`Request::Deliver`] from a validator. The guard is dropped once it is handled.
+    Deliver(Public, Bytes, Box<dyn Send>),
     Import(Update, oneshot::Sender<Result<(), BlockError>>),
     CreateSnapshot(oneshot::Sender<Option<Update>>),
     GetLock(oneshot::Sender<VoterLock>),
@@ -91,6 +78,9 @@ impl Driver {
             ((effects, next_time), driver) = run_blocking(Pool::Short, step).await;
             let is_retry_due = driver.is_log_behind && !effects.messages.is_empty();
             if is_retry_due || effects.needs_checkpoint || !effects.records.is_empty() {
+                if !driver.is_log_behind {
+                    driver.send_messages(effects.take_early_messages());
+                }
                 (driver, effects) = run_durable_write(move || {
                     driver.write_log(&effects);
                     (driver, effects)
@@ -204,17 +194,21 @@ impl Driver {
             }
             recent_blocks.push_back(block.block);
         }
+        self.send_messages(messages);
+    }
+
+    fn send_messages(&self, messages: Vec<(Recipient, Envelope)>) {
         for (recipient, envelope) in messages {
             let request = codec::encode(&Request::Deliver(envelope));
-            let delivery = deliver_request(ledger.clone(), request, self.list_peers(recipient));
-            ledger.handles.supervisor.spawn("ledger message", delivery);
+            let delivery = self.ledger.clone().deliver_request(request, self.list_peers(recipient));
+            self.ledger.handles.supervisor.spawn("ledger message", delivery);
         }
     }
 
     /// A reply that nobody awaits any more is discarded.
     fn run_command(&mut self, command: Command) {
         match command {
-            Command::Deliver(sender, request, _completion) => {
+            Command::Deliver(sender, request, _guard) => {
                 if let Ok(Request::Deliver(envelope)) = codec::decode(&request) {
                     self.replica.handle_message(&*self.ledger, sender, envelope);
                 }
@@ -293,13 +287,4 @@ impl Driver {
             }
         }
     }
-}
-
-/// A message that is lost costs a timeout of its round, so it is not sent again.
-async fn deliver_request(ledger: Arc<Ledger>, request: Bytes, peers: Vec<PeerDetails>) {
-    let endpoint = &ledger.handles.peers.endpoint;
-    // A leader's broadcast yields to the bundles of the core that it guarantees.
-    let class = if peers.len() > 1 { TrafficClass::Shards } else { TrafficClass::Critical };
-    let calls = peers.iter().map(|peer| call_short::<Delivery>(endpoint, peer, class, &request));
-    let _ = timeout(MESSAGE_TIMEOUT, FuturesUnordered::from_iter(calls).count()).await;
 }

@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `assurance` | Decides which stored shards may be assured or confirmed |
 //! | `driver` | The one task that owns the replica: feeds it, logs its records and sends its messages |
+//! | `delivery` | Carries the messages of the rounds |
 //! | `host` | What the replica reads from the clock, the schedule and the store |
 //! | `server` | Serves CE 226 |
 //! | `reads` | Serves the head and proofs of events to any client |
@@ -16,6 +17,7 @@
 
 mod assurance;
 mod authority;
+mod delivery;
 mod driver;
 mod events;
 mod forks;
@@ -30,7 +32,7 @@ use std::{
     collections::{BTreeSet, VecDeque},
     sync::{
         Arc,
-        atomic::{AtomicU32, AtomicU64, Ordering},
+        atomic::{AtomicU32, AtomicU64, AtomicUsize, Ordering},
     },
 };
 
@@ -59,7 +61,7 @@ use crate::{
     Settings,
     chain::Peers,
     custody::Custody,
-    limits::PerPeerMutex,
+    limits::{PerPeer, PerPeerMutex},
     request::RequestError,
     supervisor::Supervisor,
     timing::{PART_TIMEOUT, PEER_REQUEST_TIMEOUT},
@@ -123,8 +125,10 @@ pub struct Ledger {
     /// The validators that have claimed a later head, and what wakes the tasks that fetch it.
     sync_peers: Mutex<BTreeSet<Public>>,
     sync_signal: Notify,
-    /// A peer has one message in progress, which bounds `commands`.
+    /// A peer has one stream's message in progress, which bounds `commands` together with `call_counts`.
     deliveries: PerPeerMutex,
+    /// The calls of each peer that are in `commands`.
+    call_counts: PerPeer<AtomicUsize>,
     /// A peer has one long reply in progress, from its creation until the transport has taken it.
     queries: PerPeerMutex,
     /// A reply that copies the state is built for one peer at a time.
@@ -157,6 +161,7 @@ impl Ledger {
             sync_peers: Mutex::default(),
             sync_signal: Notify::new(),
             deliveries: PerPeerMutex::default(),
+            call_counts: PerPeer::default(),
             queries: PerPeerMutex::default(),
             large_replies: Semaphore::new(1),
             events: SetOnce::new(),

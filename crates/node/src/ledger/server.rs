@@ -52,8 +52,8 @@ impl Ledger {
             _ if is_client => Err(Reason::Forbidden.into()),
             Some(Request::GetLock | Request::Recover(_)) => Err(Reason::Forbidden.into()),
             Some(Request::Deliver(_)) | None => {
-                let deliver =
-                    async || self.run_command(|done| Command::Deliver(peer.0, request, done)).await;
+                let create_command = |done| Command::Deliver(peer.0, request, Box::new(done));
+                let deliver = async || self.run_command::<()>(create_command).await;
                 // The driver sends no reply to this command.
                 let _ = self.deliveries.run_or_refuse(peer, PEER_REQUEST_TIMEOUT, deliver).await?;
                 call.finish();

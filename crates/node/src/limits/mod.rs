@@ -18,6 +18,7 @@ pub use self::{
     eviction::{EvictablePermit, EvictingBudget, Transfer},
     load::LoadMonitor,
     memory::{MemoryBudget, MemoryPermit},
+    per_peer::{PeerEntry, PerPeer},
     per_peer_mutex::PerPeerMutex,
     retry::Urgency,
 };

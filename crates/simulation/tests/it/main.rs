@@ -62,6 +62,7 @@ mod shard_relays;
 mod signing;
 mod silent_holders;
 mod slow_authority;
+mod slow_leaders;
 mod slow_reads;
 mod slow_uploads;
 mod stale_connections;
