@@ -20,6 +20,9 @@ use super::{
 const BURST: Duration = Duration::from_millis(6);
 /// Sending time that is saved up before a wake-up, so that each one sends several batches.
 const RESUME_BURST: Duration = Duration::from_millis(3);
+/// Further sending time that is saved up while data waits for the CPU. A starved host would otherwise
+/// send only `BURST` per wake-up. Both together fill less than half of a queue of 50 ms.
+const MAX_CATCH_UP: Duration = Duration::from_millis(18);
 /// Acknowledgements and resets are charged but never delayed. This limits how long a flood of them
 /// delays data after it has ended.
 const MAX_DEBT: Duration = Duration::from_secs(1);
@@ -103,6 +106,8 @@ pub(super) struct Pacer {
     /// The part of `rate` that has met no queue. A burst may end before it has tested the rest.
     proven_rate: f64,
     bucket: TokenBucket,
+    /// Whether data has been waiting since the last [`Self::record_idle`].
+    has_waiting_data: bool,
     /// Whether `rate`, and not a window, has spaced the last transmission.
     pub is_limiting: bool,
     /// The latest period in which the pacer held data back. Only its packets test the rate.
@@ -123,6 +128,7 @@ impl Pacer {
             initial_rate: rate,
             proven_rate: rate,
             bucket: TokenBucket::new(now),
+            has_waiting_data: false,
             is_limiting: true,
             limited_period: LimitedPeriod::new(now),
             rate_changed_at: now,
@@ -162,11 +168,23 @@ impl Pacer {
         let rate = self.rate.min(self.get_max_rate(min_rtt));
         let duration = Duration::from_secs_f64(byte_count as f64 / rate);
         self.is_limiting = duration >= min_duration;
-        self.bucket.consume_time(duration.max(min_duration), now);
+        // An uplink that has dropped packets may have a short queue.
+        let may_catch_up =
+            self.has_waiting_data && min_duration.is_zero() && self.min_rate >= self.initial_rate;
+        let start = now.checked_sub(MAX_CATCH_UP).filter(|_| may_catch_up).unwrap_or(now);
+        self.bucket.consume_time(duration.max(min_duration), start);
+    }
+
+    /// Notes that no data is waiting.
+    pub fn record_idle(&mut self) {
+        self.has_waiting_data = false;
     }
 
     /// Returns when to try again, or `None` if waiting data may be sent now.
     pub fn poll_delay(&mut self, now: Instant) -> Option<Instant> {
+        if !std::mem::replace(&mut self.has_waiting_data, true) {
+            self.bucket.consume_time(Duration::ZERO, now);
+        }
         if !self.bucket.is_empty(now) {
             return None;
         }

@@ -104,6 +104,11 @@ impl Uplink {
         self.pacer.record_sent(byte_count, Duration::MAX, window_duration, now);
     }
 
+    /// Notes that no data is waiting for [`Self::poll_delay`].
+    pub fn record_idle(&mut self) {
+        self.pacer.record_idle();
+    }
+
     /// Returns when to try again, or `None` if waiting data may be sent now. Feedback may end the
     /// delay earlier.
     pub fn poll_delay(&mut self, now: Instant) -> Option<Instant> {

@@ -204,6 +204,7 @@ impl Driver {
                 // The packets' timestamps feed the RTT estimate, so they must be current.
                 ready!(self.drive_connection(context, engine, key, get_now()))?;
             } else if engine.scheduler.is_empty() {
+                engine.uplink.record_idle();
                 return Poll::Ready(Ok(None));
             } else if let Some(resume_at) = engine.uplink.poll_delay(get_now()) {
                 return Poll::Ready(Ok(Some(resume_at)));

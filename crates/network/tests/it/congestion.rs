@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use coreguard_network::{Endpoint, Role, TrafficClass, get_transfer_time};
 use futures::future::{join, join_all};
-use tokio::time::{sleep, timeout};
+use tokio::time::{advance, sleep, timeout};
 
 use crate::{
     echo::{KIND, MAX_LEN, Request, create_config, get_details, spawn_server},
@@ -156,6 +156,22 @@ async fn stalling_peers_and_random_loss_do_not_reduce_the_rate() {
         }
         assert_eq!(senders[0].get_stats().opened_batch_streams > 0, uses_batches);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn sender_that_wakes_up_late_catches_up() {
+    let network = Network::new(1);
+    let (sender, peers) = start_star(&network, 3).await;
+    let stalls = tokio::spawn(async {
+        loop {
+            sleep(millis(1)).await;
+            advance(millis(20)).await;
+        }
+    });
+    // 41 ms on the link. With 6 ms for each wake-up, they take 189 ms.
+    let (time, lost_share) = measure_slot(&[sender], &peers, 850_000).await;
+    assert!(time < millis(130) && lost_share == 0.0, "{time:?}, lost {lost_share}");
+    stalls.abort();
 }
 
 #[tokio::test(start_paused = true)]
