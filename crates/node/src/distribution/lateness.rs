@@ -5,8 +5,9 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-/// A healthy co-guarantor signs at most one round trip and this much later than this guarantor.
-const SIGNATURE_MARGIN: Duration = Duration::from_millis(40);
+/// A healthy co-guarantor signs at most one round trip and this much later than this guarantor. Uploads
+/// and refine vary by less, and only a longer wait predicts a slow scatter.
+const SIGNATURE_MARGIN: Duration = Duration::from_millis(200);
 /// A machine that is short of CPU time still signs a light package on time, so one late signature
 /// counts for this long.
 const LATENESS_LIFETIME: Duration = Duration::from_secs(3);

@@ -4,9 +4,9 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use bytes::Bytes;
 use coreguard_coding::{EncodedPackage, Shard};
-use coreguard_network::{CallOutcome, CallSet, Stream, TrafficClass};
+use coreguard_network::{CallOutcome, CallSet, Endpoint, PeerId, Stream, TrafficClass};
 use coreguard_protocol::{
-    Assurance, Epoch, PeerDetails, Reason, Refusal, ValIndex, VerifiedGuarantee, codec,
+    Assurance, Epoch, PeerDetails, Reason, Refusal, ValIndex, Validator, VerifiedGuarantee, codec,
     messages::{
         MAX_SMALL_MESSAGE_LEN, MAX_STATUS_LEN, MIN_AGGREGATOR_GAIN, RelayReply, ShardParts, kind,
     },
@@ -43,7 +43,7 @@ pub struct Pusher<'a> {
     guarantee: VerifiedGuarantee,
     encoded_guarantee: Bytes,
     /// `None` if assurances reach the builder about as soon through this guarantor.
-    encoded_aggregator: Bytes,
+    aggregator: Option<ValIndex>,
     /// The holders at the scatter's start, who get its calls.
     first_holders: Option<Arc<Epoch>>,
     shards: Mutex<OutgoingShards>,
@@ -66,18 +66,16 @@ impl<'a> Pusher<'a> {
         let first_holders = distributor.chain.get_assuring_epoch(&guarantee).ok();
         // In an overload, queues make every validator look distant.
         let aggregator = aggregator.filter(|_| distributor.load.replies.get_delay().is_zero());
-        let is_distant = |&index: &ValIndex| {
+        let is_useful = |&index: &ValIndex| {
             let holders = first_holders.as_ref().map(|holders| &holders.roster().validators);
-            holders.and_then(|holders| holders.get(usize::from(index))).is_some_and(|holder| {
-                let state = distributor.endpoint.get_peer_state(&holder.to_peer().id);
-                state.is_connected && state.rtt > Some(MIN_AGGREGATOR_GAIN)
-            })
+            let holder = holders.and_then(|holders| holders.get(usize::from(index)));
+            holder.is_some_and(|holder| is_distant(&distributor.endpoint, holder))
         };
         Self {
             distributor,
             collector,
             encoded_guarantee: guarantee.encode(),
-            encoded_aggregator: codec::encode(&aggregator.filter(is_distant)),
+            aggregator: aggregator.filter(is_useful),
             first_holders,
             guarantee,
             shards: Mutex::new(OutgoingShards::All(shards)),
@@ -113,14 +111,17 @@ impl<'a> Pusher<'a> {
         let (Some(holders), Some(shard)) = (&self.first_holders, self.get_shard(validator)) else {
             return false;
         };
-        let holder = holders.get_validator(validator).to_peer();
+        let holder = holders.get_validator(validator);
+        // The detour through this guarantor costs a nearby assurer little.
+        let aggregator = self.aggregator.filter(|_| is_distant(&self.distributor.endpoint, holder));
+        let holder = holder.to_peer();
         let Shard { bundle_shard, segment_shards, justification } = shard;
         let messages = [
             self.encoded_guarantee.clone(),
             bundle_shard,
             segment_shards,
             justification,
-            self.encoded_aggregator.clone(),
+            codec::encode(&aggregator),
         ];
         !self.early_pushes.lock().contains(&holder)
             && calls.send(push.target_index as u16, &holder.id, class, &messages)
@@ -329,6 +330,12 @@ impl<'a> Pusher<'a> {
             self.collector.insert(assurances, Provenance::Collected);
         }
     }
+}
+
+/// Returns whether a trip by way of `validator` can be worth an aggregator's datagram.
+fn is_distant(endpoint: &Endpoint, validator: &Validator) -> bool {
+    let state = endpoint.get_peer_state(&PeerId(validator.ed25519));
+    state.is_connected && state.rtt > Some(MIN_AGGREGATOR_GAIN)
 }
 
 async fn finish_push(mut stream: Stream, messages: Vec<Bytes>) -> Result<Assurance, RequestError> {

@@ -2,11 +2,12 @@
 
 #![allow(clippy::unwrap_used, reason = "a panic fails the test")]
 
-use std::time::Duration;
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use coreguard_client::{Client, SubmitOptions};
 use coreguard_protocol::{Assurance, Signature, codec, messages::kind};
 use coreguard_simulation::{Cluster, ClusterConfig, HostIndex};
+use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::support::*;
@@ -19,14 +20,23 @@ const MARGIN: Duration = Duration::from_millis(70);
 
 /// Runs `scenario` with a client that has found its neighbors, and the list of those.
 fn run_with_distant_group(scenario: impl AsyncFnOnce(&mut Cluster, Client, Vec<HostIndex>)) {
+    run_with_distant_hosts(0, scenario);
+}
+
+/// As [`run_with_distant_group`], and the first `extra_count` other validators are near that group.
+fn run_with_distant_hosts(
+    extra_count: usize,
+    scenario: impl AsyncFnOnce(&mut Cluster, Client, Vec<HostIndex>),
+) {
     let mut config = ClusterConfig { packages_per_slot: 48, ..ClusterConfig::new(1, 30) };
     (config.link.delay, config.parameters.rotation_slots) = (NEAR_TRIP, 12);
     run_with(config, async |cluster| {
-        let (client, neighbors) = (cluster.create_client(), list_non_guarantors(cluster, 0));
-        for guarantor in cluster.get_guarantors(0) {
+        let (client, mut neighbors) = (cluster.create_client(), list_non_guarantors(cluster, 0));
+        let extra_hosts = Vec::from_iter(neighbors.drain(..extra_count));
+        for host in cluster.get_guarantors(0).into_iter().chain(extra_hosts) {
             for other in neighbors.iter().copied().chain(cluster.list_clients()) {
-                cluster.network.set_path_delay(guarantor, other, FAR_TRIP - NEAR_TRIP);
-                cluster.network.set_path_delay(other, guarantor, FAR_TRIP - NEAR_TRIP);
+                cluster.network.set_path_delay(host, other, FAR_TRIP - NEAR_TRIP);
+                cluster.network.set_path_delay(other, host, FAR_TRIP - NEAR_TRIP);
             }
         }
         // The paths' estimates must forget the handshakes, which had no delay.
@@ -79,4 +89,29 @@ fn mute_or_lying_aggregator_only_loses_the_gain() {
             assert!((4 * FAR_TRIP..4 * FAR_TRIP + MARGIN).contains(&latency), "{latency:?}");
         });
     }
+}
+
+#[test]
+fn assurer_near_its_guarantor_does_not_answer_the_aggregator() {
+    run_with_distant_hosts(9, async |cluster, client, _| {
+        let senders = Arc::new(Mutex::new(BTreeSet::new()));
+        let near_hosts = &list_non_guarantors(cluster, 0)[..9];
+        for host in cluster.list_hosts() {
+            let senders = senders.clone();
+            cluster.get_host(host).behavior.lock().rewrite =
+                Some(Box::new(move |context, message| {
+                    let is_assurance =
+                        context.kind == kind::AGGREGATE_ASSURANCES && context.is_initiator;
+                    senders.lock().extend(is_assurance.then_some(host));
+                    Some(message)
+                }));
+        }
+        let latency = measure_latency(cluster, &client).await;
+        assert!(latency < 2 * FAR_TRIP + MARGIN, "{latency:?}");
+        let senders = senders.lock();
+        assert!(
+            !senders.is_empty() && near_hosts.iter().all(|host| !senders.contains(host)),
+            "{senders:?}"
+        );
+    });
 }

@@ -27,19 +27,24 @@ fn run_with_outage(scenario: impl AsyncFnOnce(&mut Cluster)) {
     });
 }
 
+/// Returns the times at which validators push shards from now on.
+fn record_push_instants(cluster: &Cluster) -> Arc<Mutex<Vec<Instant>>> {
+    let push_instants = Arc::new(Mutex::new(Vec::new()));
+    for host in cluster.list_running_hosts() {
+        let instants = push_instants.clone();
+        cluster.get_host(host).behavior.lock().rewrite = Some(Box::new(move |context, message| {
+            let key = (context.kind, context.is_initiator, context.message_index);
+            instants.lock().extend((key == (kind::PUSH_SHARD, true, 0)).then(Instant::now));
+            Some(message)
+        }));
+    }
+    push_instants
+}
+
 #[test]
 fn two_guarantors_push_to_every_live_validator_at_once() {
     run_with_outage(async |cluster| {
-        let push_instants = Arc::new(Mutex::new(Vec::new()));
-        for host in cluster.list_running_hosts() {
-            let instants = push_instants.clone();
-            cluster.get_host(host).behavior.lock().rewrite =
-                Some(Box::new(move |context, message| {
-                    let key = (context.kind, context.is_initiator, context.message_index);
-                    instants.lock().extend((key == (kind::PUSH_SHARD, true, 0)).then(Instant::now));
-                    Some(message)
-                }));
-        }
+        let push_instants = record_push_instants(cluster);
         certify_small(cluster, 0).await;
         cluster.wait_slots(1).await;
         let instants = push_instants.lock();
@@ -86,5 +91,20 @@ fn guarantor_does_not_wait_for_the_shards_of_a_late_cosigner() {
         client.submit(&package.signed, Default::default()).await.expect("two guarantors work");
         // The package, the signature, the shard, the assurance, and its trip to the builder.
         assert!(start.elapsed() < LATENESS + ONE_WAY_DELAY * 6, "{:?}", start.elapsed());
+    });
+}
+
+#[test]
+fn slightly_late_cosigner_causes_no_duplicate_push() {
+    run_with_outage(async |cluster| {
+        let slow_host = cluster.get_host(cluster.get_guarantors(0)[1]);
+        slow_host.behavior.lock().on_refine =
+            Some(Arc::new(|| delay_current_job(ONE_WAY_DELAY * 3)));
+        let (client, package) = (cluster.create_client(), prepare_small(cluster, 0));
+        client.warm_up(0).await.expect("core 0 exists");
+        let push_instants = record_push_instants(cluster);
+        client.submit(&package.signed, Default::default()).await.expect("two guarantors work");
+        cluster.wait_slots(1).await;
+        assert_eq!(push_instants.lock().len(), 30 - 6 - 2);
     });
 }
