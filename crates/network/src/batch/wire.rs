@@ -43,7 +43,8 @@
 //! and the requests of a peer that has 16 unanswered.
 //!
 //! A call of CE 204 has the messages of that stream and then the aggregator's `Option<Validator
-//! Index>`. A call of CE 255 has one message, `Work-Package Hash ++ Assurance`, and no reply.
+//! Index>`. A call of CE 255 has one message, `Work-Package Hash ++ Assurance`, and no reply. A
+//! call of CE 226 has one message of the ledger's rounds, and an empty reply.
 
 use std::time::Duration;
 
