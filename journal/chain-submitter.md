@@ -102,3 +102,5 @@ A chain leaves each core at most once per rotation, so an overload of the whole 
 | In virtual time, with 3 s between the members: the slowest block | 22.6 s | Below 1.6 s |
 
 Those runs had the first version. A review then found that a package of the previous rotation evicted the chain from its core's new group, and that a slow core could not take a chain back from a refusing one. A test with every group slow showed a third fault: 8 blocks became 31 packages. Without the report check, each old package that beat its replacement invalidated all later ones. Only the signed package now continues beside its replacement.
+
+Three more variants had 45 validators, of which nine crash, with blocks of 5 KB every 100 ms, 400 and 900 KB every 500 ms, and 2 MB every second. With slots of 12 s and of 500 ms, every block was on time. With 20 ms of jitter and 0.5% loss, the classes up to 900 KB had 98.5 to 100% on time after the crash. **The blocks of 2 MB had 70%, and up to 6.7 s:** an upload of one half stalled for over a second, and was repeated through a lead. That was left as it is.
