@@ -137,3 +137,16 @@ The gains are unit costs on the Xeon with AVX2 forced, times the counts of `full
 Nothing is verified twice, except that a relay checks the tenth of the guarantees that it forwards. A guarantor checks only a sample of about 34 assurances.
 
 BLS is unchanged, and with about 8 ms is now the largest item on the pool `short`. A witness from the leader could replace the final exponentiation and save about 1.2 ms, and the field in AVX2 lanes could save more. Both would replace `blst`'s pairing by our own.
+
+## The gate holds
+7ca1b54f and acbdc699 alternated as above, on AMD EPYC without AVX-512. That commit has [Ed25519 in AVX2 lanes](package-cost.md) and the cheaper set hash, and none of the executor's later savings.
+
+| CPU-s per slot, 7ca1b54f | acbdc699 | Worst p99, ms: 7ca1b54f | acbdc699 | Wait for the hypervisor, s |
+|---|---|---|---|---|
+| 87.6 | 82.3 | 528 | 832 | 5, 1 |
+| 82.5 | 77.0 | 595 | 884 | 1, 1 |
+| 82.2 | 95.0 | 1,090 | 1,513 | 91, 566 |
+
+**The medians differ by -0.2, and the gate allows 12.** The worst pair, on a contended machine, differs by 12.8, and its p99 misses the scenario's 1,500 ms. Every package of every run was inside its slot. Validators use 71 MB in place of 60. A whole run, with its start and its checks, takes 3,085 CPU-seconds in place of 2,503.
+
+**Wrong guess:** the table of the second attempt rejected an AVX2 backend as no faster than the library's. It saved more than all its other rows together.
