@@ -147,6 +147,6 @@ BLS is unchanged, and with about 8 ms is now the largest item on the pool `short
 | 82.5 | 77.0 | 595 | 884 | 1, 1 |
 | 82.2 | 95.0 | 1,090 | 1,513 | 91, 566 |
 
-**The medians differ by -0.2, and the gate allows 12.** The worst pair, on a contended machine, differs by 12.8, and its p99 misses the scenario's 1,500 ms. Every package of every run was inside its slot. Validators use 71 MB in place of 60. A whole run, with its start and its checks, takes 3,085 CPU-seconds in place of 2,503.
+**The medians differ by -0.2, and the gate allows 12.** The worst pair, on a contended machine, differs by 12.8, and its p99 misses the scenario's 1,500 ms. Every run met the bound of 99.9% inside the slot. Validators use 71 MB in place of 60. A whole run, with its start and its checks, takes 3,085 CPU-seconds in place of 2,503.
 
-**Wrong guess:** the table of the second attempt rejected an AVX2 backend as no faster than the library's. It saved more than all its other rows together.
+**Wrong guess:** the table of the second attempt rejected an AVX2 backend as no faster than the library's. By its microbenchmark it saves more than all the other rows together.
