@@ -10,7 +10,7 @@ use coreguard_protocol::{
     PeerDetails, Reason, Slot, VerifiedGuarantee,
     messages::{ListPosition, ShardParts},
 };
-use coreguard_runtime::{Pool, run_blocking};
+use coreguard_runtime::{Pool, get_approximate_deadline, run_blocking};
 use futures::{Stream, StreamExt, stream};
 use tokio::time::{Instant, timeout_at};
 
@@ -54,7 +54,7 @@ impl Backlog {
             }
             let refill_time = refill_time.filter(|&time| Instant::now() < time).or_else(|| {
                 inventory.refill();
-                Some(Instant::now() + synchronizer.chain.timing.slot / ROUNDS_PER_SLOT)
+                Some(get_approximate_deadline(synchronizer.chain.timing.slot / ROUNDS_PER_SLOT))
             });
             Some((synchronizer.drain_missing().chunks(max_len), refill_time))
         });

@@ -16,7 +16,7 @@ const MAX_SCRUB_BYTES_PER_SECOND: f64 = 8e6;
 /// A small store is scrubbed no more often than this.
 const MIN_SCRUB_CYCLE_SLOTS: u64 = 64;
 /// Some released pages are needed again, and each then costs a page fault.
-const MEMORY_RELEASE_INTERVAL_SLOTS: u64 = 16;
+const MEMORY_RELEASE_INTERVAL_SLOTS: u64 = 8;
 const SCRUB_SAVE_INTERVAL_SLOTS: u64 = 16;
 
 impl Catalog {
@@ -45,11 +45,14 @@ impl Synchronizer {
 
     async fn run_maintenance_rounds(&self) {
         let slot_duration = self.chain.parameters().slot_duration();
-        sleep(slot_duration.mul_f64(self.chain.create_rng("maintenance").random())).await;
+        let mut rng = self.chain.create_rng("maintenance");
+        sleep(slot_duration.mul_f64(rng.random())).await;
+        // Validators that start together on one host must not reach their peak of memory together.
+        let release_phase = rng.random_range(0..MEMORY_RELEASE_INTERVAL_SLOTS);
         for round in 1u64.. {
             sleep_approximately(slot_duration).await;
             self.custody.cache.release_encoding();
-            if round % MEMORY_RELEASE_INTERVAL_SLOTS == 0 {
+            if round % MEMORY_RELEASE_INTERVAL_SLOTS == release_phase {
                 release_free_memory().await;
             }
             let (store, chain) = (self.custody.catalog.store.clone(), self.chain.clone());

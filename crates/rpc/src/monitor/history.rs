@@ -9,7 +9,8 @@ use std::{
 
 use coreguard_node::{Milestone, Timeline};
 use coreguard_protocol::{
-    CoreIndex, Parameters, Slot, VerifiedGuarantee, WorkPackageHash, messages::ListPosition,
+    CoreIndex, Parameters, Slot, ValIndex, VerifiedGuarantee, WorkPackageHash,
+    messages::ListPosition,
 };
 
 use super::{
@@ -45,7 +46,8 @@ pub struct History {
     /// Whether a quorum was unreachable, and the reachable validators have not been a quorum since.
     is_isolated: bool,
     update_instant: Instant,
-    packages: BTreeMap<PackageKey, Evidence>,
+    /// The values are boxed because a third of a tree's capacity is unused.
+    packages: BTreeMap<PackageKey, Box<Evidence>>,
     /// The worst assessment of each of the grid's slots.
     health_by_slot: BTreeMap<Slot, Health>,
     is_in_outage: bool,
@@ -222,8 +224,8 @@ impl History {
     /// Records the peers' `count`, to which it adds this validator if it `is_assurer`.
     pub fn record_holders(&mut self, key: PackageKey, mut count: HolderCount, is_assurer: bool) {
         if let Some(evidence) = self.packages.get_mut(&key) {
-            count.holder_count += usize::from(is_assurer && evidence.has_shard);
-            count.denial_count += usize::from(is_assurer && !evidence.has_shard);
+            count.holder_count += ValIndex::from(is_assurer && evidence.has_shard);
+            count.denial_count += ValIndex::from(is_assurer && !evidence.has_shard);
             evidence.record_holders(&self.parameters, key.0, count);
         }
     }
@@ -234,7 +236,7 @@ impl History {
         slot: Slot,
     ) -> impl Iterator<Item = (WorkPackageHash, &Evidence)> {
         let range = (slot, core, [0; 32].into())..=(slot, core, [u8::MAX; 32].into());
-        self.packages.range(range).map(|(key, evidence)| (key.2, evidence))
+        self.packages.range(range).map(|(key, evidence)| (key.2, &**evidence))
     }
 
     pub fn find_package(&self, hash: WorkPackageHash) -> Option<PackageKey> {

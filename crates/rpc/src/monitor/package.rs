@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use coreguard_node::{Milestone, Timeline};
 use coreguard_protocol::{Parameters, Slot, ValIndex, VerifiedGuarantee, WorkReportHash};
-use serde::Serialize;
+use serde::{Serialize, Serializer};
 
 use crate::views::to_ms;
 
@@ -55,19 +55,28 @@ pub struct GuaranteeSummary {
     pub report_hash: WorkReportHash,
     /// The slot whose guarantors signed, which can be in a later rotation than the anchor slot.
     pub slot: Slot,
-    signers: Vec<ValIndex>,
+    #[serde(serialize_with = "serialize_signers")]
+    signers: [Option<ValIndex>; 3],
     bundle_len: u32,
 }
 
 impl From<&VerifiedGuarantee> for GuaranteeSummary {
     fn from(guarantee: &VerifiedGuarantee) -> Self {
+        let mut signers = guarantee.signers();
         Self {
             report_hash: guarantee.report_hash(),
             slot: guarantee.slot(),
-            signers: guarantee.signers().collect(),
+            signers: std::array::from_fn(|_| signers.next()),
             bundle_len: guarantee.report().package_spec.len,
         }
     }
+}
+
+fn serialize_signers<S: Serializer>(
+    signers: &[Option<ValIndex>; 3],
+    serializer: S,
+) -> Result<S::Ok, S::Error> {
+    serializer.collect_seq(signers.iter().flatten())
 }
 
 /// When this process stored a guarantee.
@@ -83,8 +92,8 @@ pub struct Arrival {
 #[derive(Clone, Copy, Default, Serialize)]
 pub struct HolderCount {
     pub checked_slot: Slot,
-    pub holder_count: usize,
-    pub denial_count: usize,
+    pub holder_count: ValIndex,
+    pub denial_count: ValIndex,
 }
 
 /// What this validator knows about one package.
@@ -151,12 +160,13 @@ impl Evidence {
         count: HolderCount,
     ) {
         self.holders = Some(count);
-        self.has_quorum |= count.holder_count >= parameters.quorum();
+        self.has_quorum |= usize::from(count.holder_count) >= parameters.quorum();
         if !self.has_quorum && count.checked_slot > anchor_slot {
             self.was_unconfirmed = true;
             // A silent validator may hold its shard, unless it was already down at the arrival.
             self.has_missed_quorum |= self.has_arrived_in_outage
-                || count.denial_count + parameters.quorum() > parameters.validator_count.into();
+                || usize::from(count.denial_count) + parameters.quorum()
+                    > parameters.validator_count.into();
         }
     }
 
@@ -219,7 +229,8 @@ mod tests {
         ];
         for (has_arrived_in_outage, surveys, expected) in cases {
             let report_hash = [0; 32].into();
-            let summary = GuaranteeSummary { report_hash, slot: 0, signers: vec![], bundle_len: 1 };
+            let summary =
+                GuaranteeSummary { report_hash, slot: 0, signers: [None; 3], bundle_len: 1 };
             let mut evidence = Evidence {
                 guarantee: Some(summary),
                 has_shard: true,

@@ -161,8 +161,8 @@ impl Monitor {
             repair_statuses.push((peer, answer.repair));
             queues.extend(answer.queue.map(|queue| ((cores[&index], index), queue)));
             for (count, is_held) in counts.iter_mut().zip(answer.holdings) {
-                count.holder_count += usize::from(is_held);
-                count.denial_count += usize::from(!is_held);
+                count.holder_count += ValIndex::from(is_held);
+                count.denial_count += ValIndex::from(!is_held);
             }
         }
         survey.end_instant = Some(Instant::now());
