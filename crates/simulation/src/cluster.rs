@@ -299,6 +299,12 @@ impl Cluster {
         let host = &mut self.hosts[usize::from(index)];
         host.start_count += 1;
         host.is_killed = Arc::default();
+        // A process that starts behind its floor adds its saved offset to the wall clock, and so
+        // shows the network's time plus any step of that clock.
+        let (step, network_time) = (host.clock.take_forward_step(), self.network_clock.now());
+        if host.clock.now() < network_time {
+            self.observer.ledger.lock().record_clock(host.validator, network_time + step);
+        }
         let probe = Arc::new(Probe {
             observer: self.observer.clone(),
             host: index,

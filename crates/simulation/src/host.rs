@@ -37,15 +37,25 @@ pub struct Behavior {
 pub(crate) struct SkewedClock {
     true_clock: TokioClock,
     offset_ms: AtomicI64,
+    /// The lowest offset since the last call of [`Self::take_forward_step`].
+    min_offset_ms: AtomicI64,
 }
 
 impl SkewedClock {
     pub fn new(true_clock: TokioClock) -> Self {
-        Self { true_clock, offset_ms: AtomicI64::new(0) }
+        Self { true_clock, offset_ms: AtomicI64::new(0), min_offset_ms: AtomicI64::new(0) }
     }
 
     pub fn set_offset(&self, offset_ms: i64) {
         self.offset_ms.store(offset_ms, Ordering::Relaxed);
+        self.min_offset_ms.fetch_min(offset_ms, Ordering::Relaxed);
+    }
+
+    /// Returns how far the offset is above its lowest value since the last call.
+    pub fn take_forward_step(&self) -> Duration {
+        let offset_ms = self.offset_ms.load(Ordering::Relaxed);
+        let min_offset_ms = self.min_offset_ms.swap(offset_ms, Ordering::Relaxed);
+        Duration::from_millis(offset_ms.abs_diff(min_offset_ms))
     }
 }
 
