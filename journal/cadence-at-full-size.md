@@ -124,3 +124,6 @@ So the first target has neither gained nor lost clearly, and misses 1,500. The e
 | CPU time | 0.45 to 0.55 ms per package beside refine, against an aim of 0.12 | The profile is flat. The link emulation and the history are in it. |
 
 The three clusters used 944 core-hours, of which half went into starting them. A host whose follower cannot keep up waits for 80 blocks, so give a run 200 s after its last slot.
+
+## Question for the fourth 256 machines
+The traces of the third run put a starved builder behind two thirds of the late heavy blocks. Since then the pacer catches up after a late wake-up, far fewer pushes are duplicates, the ledger's messages are calls, a chain leaves a group that adds no second signature, and a validator computes less. Do they remove both misses? One host cannot run 680 packages per second, and has no machines that are starved unevenly.
