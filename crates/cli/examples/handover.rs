@@ -79,7 +79,7 @@ async fn main() -> Result<()> {
     let store = open_store(directory.path(), client.network(), SUCCESSOR)?;
     let anchors = 0..args.packages.div_ceil(HISTORY_PACKAGES_PER_SLOT);
     let summaries = store.list(anchors, None, None, usize::MAX)?;
-    let held_count = summaries.iter().filter(|summary| summary.has_shard).count();
+    let held_count = summaries.iter().filter(|summary| summary.shard_index.is_some()).count();
     ensure!(held_count == args.packages as usize, "the successor holds only {held_count} shards");
     println!("{held_count} shards of {} bytes in {seconds:.1} s", shard_bytes / held_count);
     let [net_mbit, gross_mbit] =
