@@ -15,7 +15,10 @@ impl Client {
             ) => {}
             result => return Ok(result?),
         }
-        for signed in &receipt.records.0 {
+        // The reply for the last record has every earlier handover, each of which would otherwise wait
+        // for a roster that has stopped.
+        let records = &receipt.records.0;
+        for signed in records.last().into_iter().chain(records) {
             let epoch = signed.record.first_epoch;
             self.fetch_epochs(epoch..epoch.saturating_add(1)).await?;
             // Validators hold none of the later records either, and a forger chooses their count.
