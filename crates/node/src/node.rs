@@ -244,6 +244,7 @@ impl Node {
             inventory: Default::default(),
             transfers: Default::default(),
             bandwidth: Bandwidth::new(settings.repair_mbit.get()),
+            is_copying_backlog: Default::default(),
         };
 
         let assurer = Assurer::new(chain.clone(), custody.clone(), signer.clone());

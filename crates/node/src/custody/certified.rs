@@ -277,14 +277,20 @@ impl Walker {
         let overdue = self.absent.range(..self.get_first_pushed()).map(|(&key, _)| key);
         let (overdue, mut rng) =
             (Vec::from_iter(overdue), synchronizer.chain.create_rng("sources"));
+        let set_copying = |is_copying| {
+            let flag = &synchronizer.is_copying_backlog;
+            flag.send_if_modified(|value| mem::replace(value, is_copying) != is_copying);
+        };
+        let (_guard, mut has_advanced) = (scopeguard::guard(false, set_copying), false);
         for batch in overdue.rchunks(COPY_BATCH_SIZE) {
+            set_copying(has_advanced);
             let predecessors = synchronizer.list_storing_predecessors().into_iter();
             let peers = (synchronizer.peers.sample(&mut rng).take(MAX_SOURCE_COUNT))
                 .chain(predecessors.map(|tenure| tenure.holder.to_peer()));
             let guarantees = synchronizer.copy_guarantees(peers.collect(), batch).await;
-            for position in synchronizer.store_guarantees(Origin::Admitted, guarantees).await? {
-                self.absent.remove(&position);
-            }
+            let stored = synchronizer.store_guarantees(Origin::Admitted, guarantees).await?;
+            stored.iter().for_each(|position| _ = self.absent.remove(position));
+            has_advanced = !stored.is_empty();
         }
         Ok(())
     }

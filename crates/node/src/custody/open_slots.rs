@@ -10,6 +10,7 @@ use coreguard_protocol::{
 };
 use coreguard_request::Fanout;
 use coreguard_runtime::sleep_approximately;
+use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -63,11 +64,25 @@ impl Synchronizer {
             let end = slot.saturating_sub(DISTRIBUTION_SLOTS).max(recent_start);
             let mut start = progress.get_compared_end();
             while start < end {
-                start = self.retry(|| self.compare_open_slots(start..end)).await;
+                start = self.retry(|| self.compare_after_backlog(start..end)).await;
                 progress.extend_coverage(start, self.get_settled_limit(slot));
             }
             (listed_end, gap_time) = (end, None);
             due_time = Instant::now() + self.get_sweep_interval();
+        }
+    }
+
+    /// As [`Self::compare_open_slots`], but it starts again after each backlog of certified reports.
+    /// An old head calls their slots open, and a poll for them costs a request to most validators.
+    async fn compare_after_backlog(&self, anchors: Range<Slot>) -> Result<Slot, RequestError> {
+        let mut is_copying = self.is_copying_backlog.subscribe();
+        loop {
+            _ = is_copying.wait_for(|is_copying| !is_copying).await;
+            tokio::select! {
+                biased;
+                result = self.compare_open_slots(anchors.clone()) => return result,
+                () = is_copying.wait_for(|&is_copying| is_copying).map(drop) => {}
+            }
         }
     }
 
@@ -115,7 +130,7 @@ impl Synchronizer {
         anchors: &Range<Slot>,
         late: &Mutex<LateEntries>,
     ) -> Option<Slot> {
-        self.load.pace_background(1).await;
+        self.load.pace_poll(1).await;
         let (listing, end) = self.list_pages(peer, anchors.clone()).await?;
         let mut absent = self.select_absent(listing.entries.into_iter().collect()).await.ok()?;
         loop {

@@ -307,12 +307,12 @@ impl Synchronizer {
             timeout: PEER_REQUEST_TIMEOUT,
         };
         let copy_package = async || {
-            self.load.pace_background(1).await;
+            self.load.pace_poll(1).await;
             self.recovery.fetch_parent_package(hash, options).await.ok().flatten()
         };
         // In a chain, all holders learn of a parent at once, so none of them has it yet.
         if !is_expiring && let [guarantee] = &guarantees[..] {
-            self.load.pace_background(1).await;
+            self.load.pace_poll(1).await;
             if let Ok(Some(package)) = self.recovery.fetch_cached_package(guarantee, options).await
             {
                 return Ok(package);
@@ -324,7 +324,7 @@ impl Synchronizer {
         if is_expiring || parent.attempt_count >= copy_attempt_count {
             let options = FetchOptions { timeout: REPAIR_TIMEOUT, ..options };
             for guarantee in &guarantees {
-                self.load.pace_background(1).await;
+                self.load.pace_poll(1).await;
                 if let Ok(package) = self.recovery.fetch_package_header(guarantee, options).await {
                     return Ok(package);
                 }

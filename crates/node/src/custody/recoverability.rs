@@ -318,7 +318,7 @@ impl Synchronizer {
         peer: &PeerDetails,
         positions: &[ListPosition],
     ) -> Result<Vec<bool>, RequestError> {
-        self.load.pace_background(1).await;
+        self.load.pace_poll(1).await;
         self.peers.call::<CheckShards>(peer, &positions.to_vec()).await
     }
 }

@@ -126,7 +126,7 @@ impl Synchronizer {
         let store = self.custody.catalog.store.clone();
         let (start, page) =
             run_blocking(Pool::Background, move || list_last_page(&store, anchors)).await?;
-        self.load.pace_background(page.len().div_ceil(GUARANTEES_PER_REQUEST)).await;
+        self.load.pace_poll(page.len().div_ceil(GUARANTEES_PER_REQUEST)).await;
         Ok((start, !self.select_invalid(page).await?.is_empty()))
     }
 

@@ -21,7 +21,7 @@ use std::{sync::Arc, time::Duration};
 use coreguard_protocol::Slot;
 use coreguard_recovery::Recovery;
 use coreguard_runtime::Backoff;
-use tokio::time::sleep;
+use tokio::{sync::watch, time::sleep};
 
 use super::{Bandwidth, Custody, inventory::Inventory, transfers::Transfers};
 use crate::{
@@ -51,6 +51,8 @@ pub struct Synchronizer {
     pub inventory: Inventory,
     pub transfers: Transfers,
     pub bandwidth: Bandwidth,
+    /// Whether `certified` has copied a batch of guarantees, and has a further one.
+    pub is_copying_backlog: watch::Sender<bool>,
 }
 
 impl Synchronizer {

@@ -33,11 +33,14 @@ pub struct LoadMonitor {
     /// Relays mean that validators share CPUs, so that late timers are everybody's queue.
     uses_relays: Mutex<Option<bool>>,
     background_queue: tokio::sync::Mutex<()>,
+    /// Admits one poll or scan at a time to `background_queue`.
+    poll_queue: tokio::sync::Mutex<()>,
 }
 
 impl LoadMonitor {
     pub fn new(parameters: &Parameters) -> Self {
-        let (mean_lag, commit_start, last_commit, background_queue) = Default::default();
+        let (mean_lag, commit_start, last_commit, background_queue, poll_queue) =
+            Default::default();
         Self {
             retries: RetryBudget::new(parameters),
             mean_lag,
@@ -46,6 +49,7 @@ impl LoadMonitor {
             replies: ReplyDelay::new(Timing::new(parameters)),
             uses_relays: Mutex::new(None),
             background_queue,
+            poll_queue,
         }
     }
 
@@ -153,6 +157,15 @@ impl LoadMonitor {
             }
         }
     }
+
+    /// As [`Self::pace_background`], for work that restores no shard. However many of its requests
+    /// wait, they together get the turns of one caller.
+    pub async fn pace_poll(&self, request_count: usize) {
+        for _ in 0..request_count {
+            let _turn = self.poll_queue.lock().await;
+            self.pace_background(1).await;
+        }
+    }
 }
 
 #[cfg(test)]
@@ -211,6 +224,19 @@ mod tests {
         monitor.pace_background(100).await;
         // Without further commits, it stops yielding after two turns.
         assert_eq!(start.elapsed().as_millis(), 1_200);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn concurrent_polls_leave_every_second_turn_to_repair() {
+        let monitor = LoadMonitor::new(&Parameters::new(6, Duration::ZERO));
+        *monitor.mean_lag.lock() = HEALTHY_LAG + Duration::from_millis(5);
+        let start = Instant::now();
+        let polls = join_all((0..32).map(|_| monitor.pace_poll(10)));
+        let repair = async {
+            monitor.pace_background(10).await;
+            start.elapsed().as_millis()
+        };
+        assert_eq!(tokio::join!(biased; polls, repair).1, 2_000);
     }
 
     #[tokio::test(start_paused = true)]
