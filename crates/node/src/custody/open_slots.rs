@@ -122,22 +122,41 @@ impl Synchronizer {
         Ok(ends.into_iter().fold(anchors.end, Slot::min))
     }
 
-    /// Stores the absent guarantees that `peer` lists if they may still be pushed, and otherwise adds them
-    /// to `late`. Returns the end of the listed slots, unless `peer` fails to supply what it lists.
+    /// Runs [`Self::copy_late_entries`] on the listing of at least one whole slot of `anchors`. Returns
+    /// the end of those slots, unless `peer` fails to supply what it lists.
     async fn collect_late_entries(
         &self,
         peer: &PeerDetails,
         anchors: &Range<Slot>,
         late: &Mutex<LateEntries>,
     ) -> Option<Slot> {
-        self.load.pace_poll(1).await;
-        let (listing, end) = self.list_pages(peer, anchors.clone()).await?;
-        let mut absent = self.select_absent(listing.entries.into_iter().collect()).await.ok()?;
+        let mut after = None;
+        loop {
+            self.load.pace_poll(1).await;
+            let listing;
+            (listing, after) = self.list_pages(peer, anchors.clone(), after).await?;
+            self.copy_late_entries(peer, listing.entries, late).await?;
+            let end = after.map_or(anchors.end, |last| last.anchor_slot);
+            if end > anchors.start {
+                return Some(end);
+            }
+        }
+    }
+
+    /// Stores the absent guarantees of `listed` if they may still be pushed, and otherwise adds them to
+    /// `late`. Returns `None` if `peer` fails to supply them.
+    async fn copy_late_entries(
+        &self,
+        peer: &PeerDetails,
+        listed: Vec<ListPosition>,
+        late: &Mutex<LateEntries>,
+    ) -> Option<()> {
+        let mut absent = self.select_absent(listed.into_iter().collect()).await.ok()?;
         loop {
             absent.retain(|position| !late.lock().positions.contains(position));
             let batch = Vec::from_iter(absent.iter().copied().take(COPY_BATCH_SIZE));
             if batch.is_empty() {
-                return (end > anchors.start).then_some(end);
+                return Some(());
             }
             let guarantees = self.copy_guarantees(vec![peer.clone()], &batch).await;
             let stored = self.store_guarantees(Origin::Live, guarantees.clone()).await.ok()?;

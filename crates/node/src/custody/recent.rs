@@ -126,13 +126,12 @@ impl Synchronizer {
     async fn compare_listing(
         &self,
         peer: PeerDetails,
-        mut anchors: Range<Slot>,
+        anchors: Range<Slot>,
         copy_turn: &tokio::sync::Mutex<()>,
     ) -> Result<Option<Listing>, RequestError> {
-        let mut listing = Listing { is_synced: true, late_end: 0 };
-        while !anchors.is_empty() {
-            let pages = self.list_pages(&peer, anchors.clone()).await;
-            let Some((pages, end)) = pages.filter(|&(_, end)| end > anchors.start) else {
+        let (mut listing, mut after) = (Listing { is_synced: true, late_end: 0 }, None);
+        loop {
+            let Some((pages, next)) = self.list_pages(&peer, anchors.clone(), after).await else {
                 return Ok(None);
             };
             let Some(late_end) = self.copy_listed(&peer, pages.entries, copy_turn).await? else {
@@ -140,9 +139,11 @@ impl Synchronizer {
             };
             listing.is_synced &= pages.is_synced;
             listing.late_end = listing.late_end.max(late_end);
-            anchors.start = end;
+            if next.is_none() {
+                return Ok(Some(listing));
+            }
+            after = next;
         }
-        Ok(Some(listing))
     }
 
     /// Returns the [`Listing::late_end`] of `entries`, or `None` if `peer` fails to supply them.
@@ -171,29 +172,30 @@ impl Synchronizer {
         Ok(Some(last_late.map_or(0, |last| last.anchor_slot + 1)))
     }
 
-    /// Returns the first pages that `peer` lists of `anchors`, and the end of the slots that they cover.
+    /// Returns the first pages that `peer` lists of `anchors` after `after`. If it may have further ones,
+    /// it also returns their last entry.
     pub(super) async fn list_pages(
         &self,
         peer: &PeerDetails,
         anchors: Range<Slot>,
-    ) -> Option<(ListResponse, Slot)> {
-        let (mut listing, mut end) =
-            (ListResponse { is_synced: true, entries: Vec::new() }, anchors.end);
+        after: Option<ListPosition>,
+    ) -> Option<(ListResponse, Option<ListPosition>)> {
+        let (mut listing, mut next) =
+            (ListResponse { is_synced: true, entries: Vec::new() }, after);
         for _ in 0..MAX_PAGE_COUNT {
-            let (first_slot, end_slot, after) =
-                (anchors.start, anchors.end, listing.entries.last().copied());
-            let request = ListRequest { first_slot, end_slot, core: None, after };
+            let (first_slot, end_slot) = (anchors.start, anchors.end);
+            let request = ListRequest { first_slot, end_slot, core: None, after: next };
             let page = self.peers.call::<ListGuarantees>(peer, &request).await.ok()?;
             listing.is_synced &= page.is_synced;
             listing.entries.extend(&page.entries);
-            let last = page.entries.get(MAX_LISTED_GUARANTEES - 1);
-            end = last.map_or(anchors.end, |last| last.anchor_slot);
-            if last.is_none() {
+            next = page.entries.get(MAX_LISTED_GUARANTEES - 1).copied();
+            if next.is_none() {
                 break;
             }
         }
-        let is_requested = |entry: &ListPosition| anchors.contains(&entry.anchor_slot);
+        let is_requested =
+            |&entry: &ListPosition| anchors.contains(&entry.anchor_slot) && Some(entry) > after;
         (listing.entries.is_sorted() && listing.entries.iter().all(is_requested))
-            .then_some((listing, end))
+            .then_some((listing, next))
     }
 }

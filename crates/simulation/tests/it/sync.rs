@@ -449,10 +449,19 @@ fn refilled_validator_is_synced_only_once_it_has_every_recent_package() {
     });
 }
 
-/// Each listed package fills a page, as 4,096 would. The ledger is halted, and so shows none of them.
 #[test]
 fn returned_validator_is_synced_only_after_all_pages_of_a_long_listing() {
-    run_with(ClusterConfig::new(1, 12), async |cluster| {
+    check_long_listing(12, 3);
+}
+
+#[test]
+fn returned_validator_syncs_a_slot_of_more_than_eight_pages() {
+    check_long_listing(30, 1);
+}
+
+/// Each listed package fills a page, as 4,096 would. The ledger is halted, and so shows none of them.
+fn check_long_listing(validator_count: u16, slot_count: Slot) {
+    run_with(ClusterConfig::new(1, validator_count), async |cluster| {
         for host in &cluster.hosts {
             host.behavior.lock().rewrite = Some(Box::new(|context, message| match context.kind {
                 kind::LEDGER if context.is_initiator => None,
@@ -468,10 +477,12 @@ fn returned_validator_is_synced_only_after_all_pages_of_a_long_listing() {
         cluster.wait_slots(10).await;
         cluster.kill([0]);
         let mut packages = Vec::new();
-        for _ in 0..3 {
+        for _ in 0..slot_count {
             cluster.wait_for_slot(cluster.get_slot() + 1).await;
-            for core in 0..4 {
-                packages.push(certify_small(cluster, core).await);
+            let cores = 0..cluster.parameters().core_count();
+            for package in Vec::from_iter(cores.map(|core| prepare_small(cluster, core))) {
+                certify(cluster, &package).await;
+                packages.push(package);
             }
         }
         cluster.wait_for_slot(cluster.get_slot() + 3).await;
