@@ -48,10 +48,11 @@ impl Recovery {
         let pages = fetch_pages(fetcher, sender, inserted.request, head).await;
         let mut witnesses = [&inserted.senders, bootstrap_peers].concat();
         witnesses.retain(|peer| peer.id != sender.id);
-        let checks = pages.iter().map(async |page| {
+        // The newest roster is the likeliest to run, so its dials must not wait behind the others.
+        let checks = pages.iter().rev().map(async |page| {
             head.has_known_signers || !self.is_contradicted(fetcher, page, &witnesses).await
         });
-        for (page, is_accepted) in pages.iter().zip(join_all(checks).await) {
+        for (page, is_accepted) in pages.iter().zip(join_all(checks).await.into_iter().rev()) {
             if !is_accepted {
                 return;
             }
