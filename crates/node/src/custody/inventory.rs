@@ -21,6 +21,7 @@ use coreguard_request::methods::{GetCustodyStatus, GetRepairStatus};
 use coreguard_runtime::{Pool, run_blocking};
 use futures::{Stream, StreamExt, stream};
 use parking_lot::Mutex;
+use rangemap::RangeSet;
 use tokio::{sync::Notify, time::Instant};
 
 use super::{
@@ -47,7 +48,8 @@ struct Scan {
     own_index: Option<ValIndex>,
     /// Earlier anchor slots are not repaired.
     first_anchor: Slot,
-    stale_slots: BTreeSet<Slot>,
+    /// After a halt or a jump of the clocks, the stored slots can be years apart.
+    stale_slots: RangeSet<Slot>,
 }
 
 #[derive(Default)]
@@ -239,23 +241,29 @@ impl Synchronizer {
         scan.take_if(|scan| own_index.is_some() && own_index != scan.own_index);
         let Scan { first_anchor, stale_slots, .. } = scan.get_or_insert_with(|| {
             inventory.state.lock().summary = None;
-            Scan { own_index, first_anchor: Slot::MAX, stale_slots: BTreeSet::new() }
+            Scan { own_index, first_anchor: Slot::MAX, stale_slots: RangeSet::new() }
         });
         // The range is empty except in a new scan, and after the clock went back.
         let (oldest, stored) = (self.chain.get_retained_start(), store.get_anchor_slots());
-        stale_slots
-            .extend(oldest.max(stored.start)..mem::replace(first_anchor, oldest).min(stored.end));
-        stale_slots.extend(store.take_changed_slots());
-        stale_slots.extend(mem::take(&mut inventory.verdicts.lock().new_slots));
-        *stale_slots = stale_slots.split_off(&oldest);
+        let uncounted =
+            oldest.max(stored.start)..mem::replace(first_anchor, oldest).min(stored.end);
+        let new_slots = mem::take(&mut inventory.verdicts.lock().new_slots);
+        let changed = store.take_changed_slots().into_iter().chain(new_slots);
+        let ranges =
+            changed.map(|slot| slot.max(oldest)..slot.saturating_add(1)).chain([uncounted]);
+        stale_slots.extend(ranges.filter(|slots| !slots.is_empty()));
+        if oldest > 0 {
+            stale_slots.remove(0..oldest);
+        }
         inventory.expire(oldest);
-        while let Some(&last) = stale_slots.last() {
-            let limit = last.saturating_sub(SLOTS_PER_SCAN - 1);
-            let first = *stale_slots.range(limit..).next().unwrap_or(&last);
-            let missing = self.list_missing(first..last + 1).await?;
-            inventory.verdicts.lock().retain_missing(first..last + 1, &missing);
-            inventory.state.lock().set_missing(first..last + 1, &missing);
-            stale_slots.split_off(&first);
+        while let Some(first) = stale_slots.first().cloned() {
+            let limit = self.skip_empty_slots(first.clone()).await?.saturating_add(SLOTS_PER_SCAN);
+            let ends = stale_slots.overlapping(first.start..limit).map(|slots| slots.end);
+            let anchors = first.start..ends.last().unwrap_or(first.end).min(limit);
+            let missing = self.list_missing(anchors.clone()).await?;
+            inventory.verdicts.lock().retain_missing(anchors.clone(), &missing);
+            inventory.state.lock().set_missing(anchors.clone(), &missing);
+            stale_slots.remove(anchors);
         }
         let (verdicts, mut state) = (inventory.verdicts.lock(), inventory.state.lock());
         state.summary = Some(state.summarize(&verdicts));
@@ -266,6 +274,17 @@ impl Synchronizer {
             inventory.slot_queued.notify_one();
         }
         Ok(())
+    }
+
+    /// Returns a slot of `anchors` before which none of them has a report, or their end. It is their
+    /// start if one scan covers them.
+    async fn skip_empty_slots(&self, anchors: Range<Slot>) -> Result<Slot, RequestError> {
+        if anchors.end - anchors.start <= SLOTS_PER_SCAN {
+            return Ok(anchors.start);
+        }
+        let (store, end) = (self.custody.catalog.store.clone(), anchors.end);
+        let first = run_blocking(Pool::Short, move || store.list_indexed(anchors, None, None, 1));
+        Ok(first.await?.first().map_or(end, |summary| summary.anchor_slot))
     }
 
     /// Empties the queue, and yields its missing shards, newest first. It ends early if no shard can be stored.
