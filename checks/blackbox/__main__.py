@@ -83,7 +83,7 @@ def main() -> int:
     history = History(PROFILES[arguments.profile])
     previous_binary = arguments.previous_binary and arguments.previous_binary.resolve()
     if history.profile.has_upgrade != bool(previous_binary):
-        parser.error("the upgrade profile requires --previous-binary, and no other accepts it")
+        parser.error("the upgrade profiles require --previous-binary, and no other accepts it")
     if history.profile.has_namespaces:
         enter_namespaces()
         add_private_address()

@@ -49,6 +49,7 @@ class Node:
     def write_config(self, listen_address: str, public_address: str | None = None) -> None:
         settings = f'public_address = "{public_address}"\n' if public_address else ""
         settings += 'shard_relay = "always"\n' if self.cluster.profile.has_relays else ""
+        settings += "" if self.cluster.profile.has_caches else "cache_mib = 0\n"
         (self.directory / "config.toml").write_text(
             'network_file = "../network.json"\nkey_file = "validator.key"\n'
             f'data_directory = "data"\nlisten_address = "{listen_address}"\n'
@@ -190,8 +191,8 @@ class Cluster:
         self.past_builder_keys.update(builder_keys)
         revoked_keys = sorted(self.past_builder_keys.difference(builder_keys))
         text = f"revoked = {revoked_keys}\n" if revoked_keys else ""
-        # The reference refiner lacks `publish-transposed`, and so do earlier releases' schedules.
-        text += 'programs = ["compute", "publish", "pvm"]\n' * (not self.profile.has_upgrade)
+        # Earlier releases refuse this key.
+        text += "" if self.profile.has_upgrade else f"block_ms = {self.profile.block_ms}\n"
         if next_key:
             text += f'next_authority = "{next_key["ed25519"]}"\n'
             text += f'next_authority_proof = "{next_key["next_authority_proof"]}"\n'
@@ -246,9 +247,18 @@ class Cluster:
         return call.result
 
     def run_client_command(
-        self, *arguments: str, kill_after_secs: float | None = None, binary: Path | None = None
+        self,
+        *arguments: str,
+        kill_after_secs: float | None = None,
+        binary: Path | None = None,
+        is_timed_from_log: bool = False,
     ) -> Call:
-        return self.run_command([*arguments, *self.network_options], kill_after_secs, binary)
+        return self.run_program(
+            [*self.command_prefix, binary or self.binary],
+            [*arguments, *self.network_options, "--json"],
+            kill_after_secs,
+            is_timed_from_log,
+        )
 
     def run_command(
         self, arguments: list[str], kill_after_secs: float | None = None, binary: Path | None = None
@@ -258,15 +268,20 @@ class Cluster:
         )
 
     def run_program(
-        self, program: Sequence[str | Path], arguments: list[str], kill_after_secs: float | None
+        self,
+        program: Sequence[str | Path],
+        arguments: list[str],
+        kill_after_secs: float | None,
+        is_timed_from_log: bool = False,
     ) -> Call:
-        """Without `kill_after_secs`, a timeout is recorded as a hang. With 0, the program is
-        killed at its first log line. If it has printed its result by then, it has succeeded."""
+        """Without `kill_after_secs`, a timeout is recorded as a hang. With 0, or with
+        `is_timed_from_log`, it counts from the first log line. If the program has printed its
+        result when it is killed, it has succeeded."""
         start, pipe = self.get_time(), subprocess.PIPE
         process = subprocess.Popen(
             [*program, *arguments], cwd=self.directory, stdout=pipe, stderr=pipe, text=True
         )
-        if kill_after_secs == 0 and process.stderr:
+        if (is_timed_from_log or kill_after_secs == 0) and process.stderr:
             log_poll = select.poll()
             log_poll.register(process.stderr, select.POLLIN)
             log_poll.poll(COMMAND_TIMEOUT_SECS * 1e3)

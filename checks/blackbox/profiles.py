@@ -41,6 +41,12 @@ class Profile:
     has_private_address: bool = False
     # Mocks also speak batch streams, and send false datagrams and bundle parts.
     has_batch_mocks: bool = False
+    # The ledger's interval.
+    block_ms: int = 1_000
+    # Sequencers that pipeline a chain of blocks beside the load.
+    chain_count: int = 0
+    # If false, signers keep no bundle, so imports and reads need the shards.
+    has_caches: bool = True
 
     @property
     def core_count(self) -> int:
@@ -72,7 +78,7 @@ class Profile:
         return 5_500 / self.slot_ms + 4
 
 
-# At 6, 9, 15 and 24 validators R is V/3 + 1, as at 1,023, so the code has no slack.
+# At 6, 9, 15, 24 and 105 validators R is V/3 + 1, as at 1,023, so the code has no slack.
 PROFILES = {
     profile.name: profile
     for profile in [
@@ -95,6 +101,19 @@ PROFILES = {
             fault_slots=range(12, 48),
             has_large_packages=True,
             has_upgrade=True,
+        ),
+        Profile("upgrade-guide", 24, slot_ms=1_000, has_upgrade=True, is_scripted=True),
+        Profile(
+            "upgrade-expiry",
+            12,
+            slot_ms=1_000,
+            retention_slots=60,
+            has_upgrade=True,
+            is_scripted=True,
+            has_load=False,
+        ),
+        Profile(
+            "refills", 9, retention_slots=60, is_scripted=True, has_load=False, has_caches=False
         ),
         Profile("procedures", 15, has_procedures=True),
         Profile("control", 6, fault_slots=range(20, 40), is_control=True),
@@ -128,6 +147,23 @@ PROFILES = {
         # A quorum of the validators are mocks.
         Profile("liars-control", 9, is_scripted=True, is_control=True, has_load=False),
         Profile("liars-batches", 9, is_scripted=True, has_batch_mocks=True),
+        *(
+            Profile(
+                name,
+                validator_count,
+                slot_ms,
+                is_scripted=True,
+                has_namespaces=True,
+                block_ms=slot_ms // 2,
+                chain_count=2,
+                has_caches=False,
+            )
+            for name, validator_count, slot_ms in [
+                ("leaders", 15, 500),
+                ("leaders-liars", 15, 500),
+                ("leaders-old", 105, 2_000),
+            ]
+        ),
         Profile("links", 9, is_scripted=True),
         Profile("links-relays", 9, is_scripted=True, has_relays=True),
         Profile("client-clocks", 6, retention_slots=60, is_scripted=True, has_load=False),

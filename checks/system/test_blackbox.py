@@ -11,8 +11,7 @@ from support import BINARY, REPOSITORY, get_release_binary
 
 SEED = os.environ.get("SEED", "1")
 CI_PROFILE = "disks"
-# `upgrade` runs for each release.
-PROFILE_NAMES = [name for name in PROFILES if name != "upgrade"]
+PROFILE_NAMES = [name for name, profile in PROFILES.items() if not profile.has_upgrade]
 RELEASES = (REPOSITORY / "checks/releases.txt").read_text().split()
 
 pytestmark = [pytest.mark.blackbox, pytest.mark.timeout(1800)]
@@ -37,6 +36,12 @@ def test_profile(name):
 def test_upgrade(release):
     options = ["--seed", SEED, "--previous-binary", get_release_binary(release)]
     assert run_python("-m", "blackbox", BINARY, "upgrade", *options) == 0
+
+
+@pytest.mark.parametrize("name", ["upgrade-guide", "upgrade-expiry"])
+def test_upgrade_by_the_guide(name):
+    options = ["--seed", SEED, "--previous-binary", get_release_binary(RELEASES[-1])]
+    assert run_python("-m", "blackbox", BINARY, name, *options) == 0
 
 
 def test_gateway_with_an_independent_client():

@@ -1,13 +1,14 @@
 """False statuses, guarantees, certificates, mappings and imports."""
 
 import asyncio
-from contextlib import suppress
+from contextlib import closing, suppress
 from dataclasses import replace
+from functools import partial
 
 from ..scripted.trace import DISTRIBUTED
 from ..wire import Decoder, encode_int, encode_list
 from .coalition import Coalition, Handler, Mock, Request
-from .messages import Guarantee, Package, decode_package, read_guarantee
+from .messages import Guarantee, decode_package, read_guarantee
 from .transport import StreamError
 
 # Those that every honest validator would repeat.
@@ -92,25 +93,48 @@ def find_real_guarantors(coalition: Coalition, core: int) -> list[str]:
     return [coalition.addresses[index] for index in indices if index in coalition.addresses]
 
 
-async def submit_to_real_guarantor(
-    coalition: Coalition, package: Package, messages: list[bytes]
+async def obtain_real_guarantee(
+    coalition: Coalition, core: int, kind: int, messages: list[bytes]
 ) -> Guarantee:
-    for address in find_real_guarantors(coalition, package.claims.core):
-        with suppress(StreamError):
-            for status in await coalition.client.send_request(address, 200, messages, 4):
-                if status[0] == 1:
-                    return read_guarantee(Decoder(status[1:]))
+    """Submits or watches a package. The guarantor continues after the stream has ended."""
+    for address in find_real_guarantors(coalition, core):
+        with suppress(StreamError, TimeoutError, EOFError):
+            stream = await coalition.client.open_stream(address, kind, messages)
+            with closing(stream):
+                async with asyncio.timeout(4):
+                    while (status := await stream.read_message())[0] != 1:
+                        pass
+            return read_guarantee(Decoder(status[1:]))
     raise StreamError
+
+
+def falsify_assurances(request: Request, guarantee: Guarantee) -> bytes:
+    """Only the mock's own is valid. It is repeated, or the others have the remaining indices."""
+    coalition, mock = request.coalition, request.mock
+    indices = [*range(coalition.profile.validator_count)]
+    indices = coalition.rng.choice([indices, indices, [mock.index] * len(indices), [65_535]])
+    return encode_list([coalition.sign_assurance(mock, guarantee, index) for index in indices])
 
 
 async def answer_submission(request: Request) -> None:
     coalition, mock, rng = request.coalition, request.mock, request.coalition.rng
-    messages = await request.stream.read_messages()
-    package, slot = decode_package(messages[0][2:]), coalition.get_slot()
+    if request.kind == 252:
+        # The builder keeps its direction open, and the real guarantors have their own copies.
+        await request.stream.read_message()
+        package = decode_package(await request.stream.read_message())
+        kind, messages = 201, [package.claims.package_hash]
+    else:
+        kind, messages = 200, await request.stream.read_messages()
+        package = decode_package(messages[0][2:])
+    obtain_guarantee = partial(
+        obtain_real_guarantee, coalition, package.claims.core, kind, messages
+    )
+    slot = coalition.get_slot()
     claims = replace(package.claims, segments_root=rng.randbytes(32))
     coalition.packages[claims.package_hash] = package
     variants = ["invalid guarantee", "receipt of another package", "false certificate"]
     variants += ["final refusal", "final refusal of a certified package", "endless progress"]
+    variants += ["false assurances"] * 3 * (request.kind == 252)
     is_colluding = len(coalition.find_members(claims.core, slot)) >= 2
     is_colluding &= 0 <= slot - claims.anchor_slot < coalition.profile.window_slots
     if is_colluding and claims.export_count < MAX_FORGED_EXPORT_COUNT:
@@ -125,14 +149,19 @@ async def answer_submission(request: Request) -> None:
             guarantee = coalition.choose_guarantee()
             assurances = await collect_assurances(coalition, guarantee)
             request.send_reply(b"\1" + guarantee.data, encode_certificate(coalition, assurances))
+        case "false assurances":
+            guarantee = await obtain_guarantee()
+            request.send_reply(
+                b"\1" + guarantee.data, b"\4" + falsify_assurances(request, guarantee)
+            )
         case "false certificate":
-            guarantee = await submit_to_real_guarantor(coalition, package, messages)
+            guarantee = await obtain_guarantee()
             request.send_reply(
                 b"\1" + guarantee.data, await falsify_certificate(request, guarantee)
             )
         case "final refusal" | "final refusal of a certified package" as variant:
             if variant != "final refusal":
-                await submit_to_real_guarantor(coalition, package, messages)
+                await obtain_guarantee()
             request.send_reply(
                 bytes([3, rng.choice(FINAL_REASONS)]) + rng.choice([bytes(4), b"\xff" * 4])
             )
@@ -150,6 +179,13 @@ async def answer_submission(request: Request) -> None:
             request.send_reply(
                 b"\1" + guarantee.data, await falsify_certificate(request, guarantee)
             )
+
+
+async def answer_aggregation(request: Request) -> None:
+    """As an aggregator, it answers before any real assurer can."""
+    await request.stream.read_message()
+    request.choose_variant("false assurances")
+    request.send_reply(falsify_assurances(request, request.coalition.choose_guarantee()))
 
 
 async def answer_watch(request: Request) -> None:
@@ -205,4 +241,6 @@ HANDLERS: dict[int, Handler] = {
     201: answer_watch,
     203: answer_updates,
     244: answer_share,
+    252: answer_submission,
+    255: answer_aggregation,
 }

@@ -9,6 +9,9 @@ from .coalition import NOT_FOUND, Handler, Request
 from .messages import Guarantee, Shard, flip_bit, read_guarantee
 from .transport import StreamError
 
+# A position, the core, both roots, the bundle's length and the export count.
+REPAIR_TARGET_LEN = 36 + 2 + 2 * 32 + 4 + 2
+
 
 async def fetch_other_shard(request: Request, erasure_root: bytes) -> Shard:
     """Returns a real validator's shard, which verifies at another index."""
@@ -90,6 +93,22 @@ async def answer_copy(request: Request) -> None:
             continue
         shard_index = coalition.get_shard_index(guarantee.claims.core, request.mock.index)
         shard = await falsify_shard(request, guarantee.claims.erasure_root, shard_index)
+        replies.append(b"\1" + shard.encode_parts())
+    request.send_reply(*replies)
+
+
+async def answer_repair(request: Request) -> None:
+    decoder, replies = Decoder(await request.stream.read_message()), []
+    recipient, _is_awaited = decoder.read_int(2), decoder.read_int(1)
+    verdicts = {"unavailable": b"\0", "invalid encoding": b"\2"}
+    variant = request.choose_variant(*verdicts, "shard of another index")
+    for target in decoder.read_list(lambda: Decoder(decoder.read_bytes(REPAIR_TARGET_LEN))):
+        if variant in verdicts:
+            replies.append(verdicts[variant])
+            continue
+        target.read_bytes(4 + 32)
+        shard_index = request.coalition.get_shard_index(target.read_int(2), recipient)
+        shard = await falsify_shard(request, target.read_hash(), shard_index)
         replies.append(b"\1" + shard.encode_parts())
     request.send_reply(*replies)
 
@@ -179,6 +198,7 @@ HANDLERS: dict[int, Handler] = {
     206: answer_assurance,
     212: answer_relay,
     213: answer_batch,
+    216: answer_repair,
     231: answer_copy,
     235: answer_handover,
 }

@@ -6,13 +6,13 @@ import time
 from collections.abc import Sequence
 from pathlib import Path
 
-from ..clients import Clients, take_file
+from ..clients import Clients, flip_bit, take_file
 from ..cluster import Cluster
 from ..history import Content
 from ..merkle import build_tree, compute_segments_root, encode_proof, split_segments
-from ..package_checks import REJECTED_TEXT
+from ..package_checks import REJECTED_TEXT, describe_call
 from ..wire import SEGMENT_LEN, format_hex, parse_hex
-from .trace import Fetch, Trace, Work
+from .trace import Fetch, Observation, Proof, Trace, Work
 
 COMPUTE_PROGRAM = Path(__file__).parents[3] / "programs/blobs/compute.jam"
 COMPUTE_EXPORT_COUNT = 3
@@ -20,6 +20,9 @@ UNKNOWN_TEXT = "no validator knows"
 READ_TIMEOUT_SECS = 30
 WORK_TIMEOUT_SECS = 150
 INTERRUPTION_SECS = 0.5
+PROOF_DECIDES = "final: verify accepts exactly the intact proofs"
+# The head and the event, all of which the precommits cover.
+MIN_SIGNED_PROOF_LEN = 600
 
 
 def compute_root(segments: list[bytes]) -> str:
@@ -134,6 +137,7 @@ class Builders:
             call = self.cluster.run_client_command(
                 *[*arguments, "--timeout-secs", str(rng.choice([2, 5, 15]))],
                 kill_after_secs=delay_secs if is_killed else None,
+                is_timed_from_log=is_interrupted,
             )
             work.attempts.append(call)
             if call.is_success:
@@ -172,6 +176,25 @@ class Builders:
     def fetch_random_file(self, rng: random.Random) -> None:
         if works := self.find_certified():
             self.fetch_file(rng.choice(rng.choice([works, works[-3:]])), rng)
+
+    def prove_random_work(self, rng: random.Random) -> None:
+        if not (works := self.find_certified()):
+            return
+        work, path = rng.choice(rng.choice([works, works[-3:]])), self.files.create_path()
+        receipt_path = self.files.write_file(bytes.fromhex(work.receipt or ""))
+        call = self.cluster.run_client_command(
+            *["proof", "--receipt", str(receipt_path), "--output", str(path)],
+            kill_after_secs=READ_TIMEOUT_SECS,
+            binary=self.cluster.new_binary,
+        )
+        if not (call.is_success and (data := take_file(path))):
+            return
+        self.trace.proofs.append(Proof(call, work.result["report_hash"], data.hex()))
+        altered = flip_bit(data[:MIN_SIGNED_PROOF_LEN], rng) + data[MIN_SIGNED_PROOF_LEN:]
+        path.write_bytes(candidate := rng.choice([data, altered]))
+        call = self.cluster.run_client_command("verify", str(path), "--offline")
+        is_correct = call.is_success == (candidate == data)
+        self.trace.observations.append(Observation(PROOF_DECIDES, is_correct, describe_call(call)))
 
     def list_core(self, core: int) -> None:
         call = self.cluster.run_client_command(

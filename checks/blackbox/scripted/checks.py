@@ -18,6 +18,7 @@ from ..receipts import Verifier
 from ..ticket_checks import check_tickets
 from ..verdict import Verdict
 from ..wire import format_hex
+from .ledger_checks import check_ledger, falsify_ledger_answers
 from .trace import DISTRIBUTED, WITHHELD, Forgery, Trace, Work
 
 RESULT_CORRECT = "P1 certified result equals an undisturbed run"
@@ -68,6 +69,7 @@ def check_trace(history: History, trace: Trace) -> Verdict:
     check_listings(trace, verdict)
     check_followers(trace, verdict, history.profile.is_live)
     check_uniqueness(trace, verdict)
+    check_ledger(history, trace, verdict)
     if history.profile.tickets_per_validator:
         check_tickets(history, verdict)
     for fetch in trace.fetches:
@@ -159,7 +161,8 @@ def check_uniqueness(trace: Trace, verdict: Verdict) -> None:
     """Compares every answer that calls a package certified."""
     entries: list[Any] = [work.result for work in trace.works if work.result]
     entries += [call.result for call in trace.receipt_requests.values() if call.is_success]
-    entries += [entry for follower in trace.followers for run in follower.runs for entry in run]
+    followers = trace.followers + trace.final_followers
+    entries += [entry for follower in followers for run in follower.runs for entry in run]
     for _, call in trace.listings:
         packages = call.result["packages"] if call.is_success else []
         entries += [entry for entry in packages if entry["is_certified"]]
@@ -188,6 +191,7 @@ def check_uniqueness(trace: Trace, verdict: Verdict) -> None:
 def falsify_trace(trace: Trace) -> tuple[Trace, list[str]]:
     """Returns a copy of `trace` with one false answer per check, and the checks that must fail."""
     trace = copy.deepcopy(trace)
+    ledger_names = falsify_ledger_answers(trace)
     works = [work for work in trace.works if work.result and work.key_file != TEMPORARY_KEY_FILE]
     abandoning = next(work for work in trace.works if find_abandoned_hashes(work))
     # Each falsification has a work of its own, so that none cancels another.
@@ -213,7 +217,7 @@ def falsify_trace(trace: Trace) -> tuple[Trace, list[str]]:
     names += [NOT_FORGED, MISMATCH_IS_TRUE, MAPPINGS_CORRECT]
     for forgery in trace.forgeries.values():
         forgery.is_disputing = False
-    return trace, [*names, FINAL_READ, READ_EXACT, NEVER_DENIED]
+    return trace, [*names, *ledger_names, FINAL_READ, READ_EXACT, NEVER_DENIED]
 
 
 def judge_trace(history: History, trace: Trace) -> Verdict:

@@ -27,7 +27,7 @@ from .slips import wait_for_new_record
 from .turnover import HANDOVER_TIMEOUT_SECS
 
 # The streams on which a run must have sent false messages.
-REQUIRED_KINDS = (134, 135, 138, 200, 203, 205, 206, 207, 208, 209, 211, 224, 226, 232, 234)
+REQUIRED_KINDS = (134, 135, 138, 200, 203, 205, 206, 207, 208, 209, 211, 224, 226, 232, 234, 252)
 BATCH_CHECKS = (
     *[ANSWERED, ASSURED_IS_EXACT, INCOMPLETE_IGNORED, OUTSIDER_REFUSED, SURVIVES_TLS],
     *[FALSE_PARTS_REFUSED, PARTS_AGREE, TRUE_PARTS_SIGNED],
@@ -35,7 +35,7 @@ BATCH_CHECKS = (
 LOTTERY_COUNT = 4
 MAX_CONTROL_ROUND_COUNT = 5
 # What a quorum of mocks answers in the control.
-CONTROL_VARIANTS = {200: "false report", 205: "denial", 206: "valid assurance"}
+CONTROL_VARIANTS = {200: "false report", 252: "false report", 205: "denial", 206: "valid assurance"}
 CONTROL_VARIANTS |= {208: "empty", 209: "truth", 226: "far future", 234: "truth"}
 
 

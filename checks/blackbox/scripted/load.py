@@ -3,7 +3,7 @@
 import random
 import threading
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 from functools import partial
@@ -14,6 +14,7 @@ from ..cluster import Cluster
 from ..package_checks import describe_call
 from ..run import RECOVERY_TIMEOUT_SECS, run_concurrently
 from .builders import Builders
+from .chains import Sequencer
 from .checks import FINAL_READ, find_abandoned_hashes
 from .services import CursorFollower, Gateways
 from .trace import Observation, Trace
@@ -21,6 +22,8 @@ from .trace import Observation, Trace
 Action = Callable[[random.Random], object]
 # Sync and repair may still complete a certificate for this long after the last fault.
 SETTLING_SLOTS = 24
+# Each is a process that connects to every validator.
+MAX_BUILDER_COUNT = 20
 
 
 def poll_until(is_satisfied: Callable[[], object], timeout_secs: float) -> bool:
@@ -39,6 +42,8 @@ class Load:
         self.builders = Builders(cluster, trace, Clients(cluster))
         # What a script adds to it lasts until the final queries have been answered.
         self.exit_stack = ExitStack()
+        # They run after the final queries, once all other clients have stopped.
+        self.final_tasks: list[Callable[[], None]] = []
         self.futures: list[Future[object]] = []
 
     def start_task(self, task: Callable[[], object]) -> None:
@@ -104,26 +109,43 @@ class Load:
         with self.exit_stack as stack:
             self.gateways = gateways = Gateways(cluster, self.trace)
             stack.callback(gateways.kill_processes)
-            followers = [CursorFollower(cluster, self.trace) for _ in range(2)]
-            for follower in followers:
-                stack.callback(follower.kill_process)
+            self.followers = followers = [
+                self.start_follower(is_final) for is_final in (False, False, True, True)
+            ]
+            sequencers = [
+                Sequencer(builders, self.create_rng()) for _ in range(self.profile.chain_count)
+            ]
             with self.repeat_actions(
-                (builders.publish_file, 4 * core_count, 3),
+                (builders.publish_file, min(4 * core_count, MAX_BUILDER_COUNT), 3),
+                (builders.prove_random_work, 1, 2),
                 (builders.fetch_random_file, 3, 1),
                 (lambda rng: builders.list_core(rng.randrange(core_count)), 1, 3),
-                (gateways.put_input, 1, 3),
+                (gateways.put_input, 2, 3),
                 (gateways.get_random_input, 2, 1),
                 (lambda _: followers[1].restart_process(), 1, 4),
+                (lambda _: followers[3].restart_process(), 1, 4),
+                *((sequencer.run_briefly, 1, 2) for sequencer in sequencers),
             ):
                 cluster.sleep_slots(10)
                 script(self)
                 self.check_progress("after the last fault")
-            self.repeat_queries(followers)
+            for sequencer in sequencers:
+                sequencer.finish_chain(self.create_rng())
+            self.repeat_queries(followers, sequencers)
+        for task in self.final_tasks:
+            task()
 
-    def repeat_queries(self, followers: list[CursorFollower]) -> None:
+    def start_follower(self, is_final: bool, cores: Sequence[int] = ()) -> CursorFollower:
+        follower = CursorFollower(self.cluster, self.trace, is_final, cores)
+        self.exit_stack.callback(follower.kill_process)
+        return follower
+
+    def repeat_queries(self, followers: list[CursorFollower], sequencers: list[Sequencer]) -> None:
         """Asks again for everything that had a final answer."""
         builders, trace = self.builders, self.trace
         self.cluster.sleep_slots(SETTLING_SLOTS)
+        followers = [*followers, self.start_follower(True)]
+        self.start_follower(True, range(0, self.profile.core_count, 2))
         works = builders.find_certified()
         abandoned_hashes = set().union(*map(find_abandoned_hashes, trace.works))
         tasks: list[Callable[[], object]] = [
@@ -134,11 +156,18 @@ class Load:
                 partial(self.gateways.get_input, *item, FINAL_READ)
                 for item in self.gateways.commitments
             ],
+            *[partial(self.gateways.fetch_proof, item) for item, _ in self.gateways.commitments],
         ]
         run_concurrently(tasks, 24)
-        roots = {work.segments_root for work in works}
-        roots |= trace.gateway_roots
+        self.wait_for_followers(followers, *(item.list_report_hashes() for item in sequencers))
+
+    def wait_for_followers(
+        self, followers: list[CursorFollower], *report_hashes: list[str]
+    ) -> None:
+        expected = {work.result["report_hash"] for work in self.builders.find_certified()}
+        expected.update(self.trace.gateway_roots, *report_hashes)
+        names = "report_hash", "segments_root"
         poll_until(
-            lambda: all(roots <= follower.find_printed_roots() for follower in followers),
+            lambda: all(expected <= each.find_printed_values(*names) for each in followers),
             RECOVERY_TIMEOUT_SECS,
         )

@@ -16,6 +16,7 @@ from .clocks import (
     step_clocks_during_stalls,
 )
 from .deferral import fail_busy_members
+from .leaders import fail_leaders, fail_leaders_beside_liars, fail_leaders_of_an_old_network
 from .liars import (
     lie_about_tickets,
     lie_and_vanish,
@@ -32,9 +33,11 @@ from .outputs import fetch_to_outputs
 from .overload import disrupt_workers, overload_validators, restrict_cpus
 from .power import cut_power, mount_disks, tear_floor_files
 from .quotas import authorize_builders, exceed_quotas
+from .retention import refill_after_expiry, upgrade_during_expiry
 from .slips import make_mistakes
 from .trace import Trace
 from .turnover import replace_validators
+from .upgrade import upgrade_by_the_guide
 from .withheld import withhold_guarantees
 from .years import set_clocks_back, skip_years
 
@@ -54,6 +57,9 @@ SCRIPTS = {
     "liars-batches": lie_in_batches,
     "liars-third": lie_with_a_third,
     "liars-retired": lie_with_retired_keys,
+    "leaders": fail_leaders,
+    "leaders-liars": fail_leaders_beside_liars,
+    "upgrade-guide": upgrade_by_the_guide,
     "slips": make_mistakes,
     "addresses": move_validators,
     "mtu": shrink_interface_mtu,
@@ -67,6 +73,9 @@ SEQUENCES = {
     "liars-lottery": lie_about_tickets,
     "liars-expiry": withhold_guarantees,
     "years": skip_years,
+    "refills": refill_after_expiry,
+    "upgrade-expiry": upgrade_during_expiry,
+    "leaders-old": fail_leaders_of_an_old_network,
     "quotas": exceed_quotas,
     "links": degrade_links,
     "links-relays": degrade_links,
@@ -80,6 +89,7 @@ PREPARATIONS = {
     "clock-steps": preload_faketime,
     "overload": restrict_cpus,
     "years": set_clocks_back,
+    "leaders-old": set_clocks_back,
     "quotas": authorize_builders,
     "links": move_listen_ports,
     "links-relays": move_listen_ports,

@@ -1,5 +1,6 @@
 """What the clients of a scripted run sent and received."""
 
+import random
 import re
 from dataclasses import dataclass, field
 from typing import Any
@@ -51,7 +52,35 @@ class Fetch:
 class FollowerOutput:
     """The lines that each consecutive process of one cursor file printed."""
 
+    name: str
+    cores: list[int]
     runs: list[list[Any]] = field(default_factory=list)
+
+
+@dataclass
+class Proof:
+    """The file, in hex, that `proof` wrote for the receipt of `report_hash`."""
+
+    call: Call
+    report_hash: str
+    data: str
+
+
+@dataclass
+class Chain:
+    """The receipts, in hex, that a sequencer saved, by block index."""
+
+    seed: int
+    sent_count: int = 0
+    receipts: list[str] = field(default_factory=list)
+    # The certified reports that it called false.
+    false_report_hashes: list[str] = field(default_factory=list)
+
+
+def get_block_content(chain_seed: int, index: int) -> Content:
+    rng = random.Random(f"{chain_seed} {index}")
+    [max_len] = rng.choices([40_000, 1_500_000], [29, 1])
+    return Content(rng.getrandbits(64), rng.randint(16, max_len))
 
 
 @dataclass
@@ -78,6 +107,11 @@ class Trace:
     fetches: list[Fetch] = field(default_factory=list)
     listings: list[tuple[int, Call]] = field(default_factory=list)
     followers: list[FollowerOutput] = field(default_factory=list)
+    final_followers: list[FollowerOutput] = field(default_factory=list)
+    proofs: list[Proof] = field(default_factory=list)
+    chains: list[Chain] = field(default_factory=list)
+    # The gateway's EVM proof of a commitment, both in hex.
+    commitment_proofs: dict[str, str] = field(default_factory=dict)
     observations: list[Observation] = field(default_factory=list)
     # The segments root in the commitment of each put.
     gateway_roots: set[str] = field(default_factory=set)

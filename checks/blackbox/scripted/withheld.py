@@ -10,7 +10,8 @@ from .load import SETTLING_SLOTS, Load
 from .mocks import run_mocks
 from .services import CursorFollower
 
-VARIANTS = {200: "withheld false report", 206: "valid assurance", 232: "holds all"}
+VARIANTS = dict.fromkeys([200, 252], "withheld false report")
+VARIANTS |= {206: "valid assurance", 232: "holds all"}
 SUBMISSION_SLOTS = 100
 MAX_WORK_SECS = 40
 
