@@ -109,7 +109,7 @@ def is_signed_by_all(keys: list[bytes], aggregate: bytes, message: bytes) -> boo
     return GT.pairing_check([key_sum, -G1Point()], points)
 
 
-def verify_proof(verifier: Verifier, data: bytes) -> tuple[Header, Event]:
+def verify_proof(verifier: Verifier, data: bytes) -> Event:
     """Raises ValueError unless `data` is a valid proof file."""
     decoder, profile = Decoder(data), verifier.profile
     require(decoder.read_bytes(len(PROOF_PREFIX)) == PROOF_PREFIX, "the prefix differs")
@@ -146,4 +146,4 @@ def verify_proof(verifier: Verifier, data: bytes) -> tuple[Header, Event]:
     require(bls_keys.keys() >= set(bls_signers), "a signer has no BLS key")
     keys = [bls_keys[signer] for signer in bls_signers]
     require(not keys or is_signed_by_all(keys, aggregate, message), "the aggregate is invalid")
-    return header, event
+    return event

@@ -1,10 +1,11 @@
 """Checks the final order, its proofs, the gateway's commitments and the chains of blocks."""
 
 from collections import defaultdict
+from dataclasses import replace
 from itertools import pairwise
 from typing import Any
 
-from ..finality import read_event, verify_proof
+from ..finality import HEADER_LEN, PROOF_PREFIX, decode_header, read_event, verify_proof
 from ..history import History
 from ..merkle import split_segments
 from ..package_checks import describe_call
@@ -71,8 +72,12 @@ def check_proofs(
     block_hashes = defaultdict(set)
     for proof in trace.proofs:
         evidence = describe_call(proof.call)
+        data = bytes.fromhex(proof.data)
+        header = decode_header(data[len(PROOF_PREFIX) :][:HEADER_LEN])
+        block_hashes[header.height].add(header.hash)
+        block_hashes[header.height - 1].add(header.parent_hash)
         try:
-            header, event = verify_proof(verifier, bytes.fromhex(proof.data))
+            event = verify_proof(verifier, data)
         except ValueError as error:
             verdict.check_item(PROOF_VERIFIES, False, f"{error}; {evidence}")
             continue
@@ -85,8 +90,6 @@ def check_proofs(
         if position <= max(order, default=(0, 0)):
             is_same = order.get(position, {}).get("report_hash") == event.report_hash
             verdict.check_item(PROOF_IN_ORDER, is_same, f"{event}; {evidence}")
-        block_hashes[header.height].add(header.hash)
-        block_hashes[header.height - 1].add(header.parent_hash)
     for height, hashes in block_hashes.items():
         verdict.check_item(ONE_BLOCK, len(hashes) == 1, f"height {height}")
 
@@ -147,14 +150,16 @@ def falsify_ledger_answers(trace: Trace) -> list[str]:
     for entry in entries:
         if entry["report_hash"] == trace.proofs[0].report_hash:
             entry["report_hash"] = "0x"
-    # The last byte of the round, which only the precommits cover.
-    data, offset = trace.proofs[1].data, 2 * (16 + 272 + 3)
-    trace.proofs[1].data = data[:offset] + "01" + data[offset + 2 :]
+    # Another body's hash, which only the precommits contradict.
+    data = bytearray.fromhex(trace.proofs[0].data)
+    data[len(PROOF_PREFIX) + HEADER_LEN - 1] ^= 1
+    trace.proofs.append(replace(trace.proofs[0], data=data.hex()))
     commitment, proof = trace.commitment_proofs.popitem()
+    # The highest byte of its event index.
     trace.commitment_proofs[commitment[:32] + "ff" + commitment[34:]] = proof
     names = [ORDER_ASCENDS, ONE_ORDER, NO_GAP, RECEIPT_IS_FINAL, PROOF_VERIFIES, PROOF_IN_ORDER]
     for chain in trace.chains:
         del chain.receipts[0]
         chain.false_report_hashes.append("0x")
     chain_names = [BLOCK_IS_EXACT, CHAIN_ENDS, CHAIN_MISMATCH_IS_TRUE] if trace.chains else []
-    return [*names, COMMITMENT_IN_ORDER, *chain_names]
+    return [*names, ONE_BLOCK, COMMITMENT_IN_ORDER, *chain_names]

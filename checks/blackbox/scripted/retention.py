@@ -118,7 +118,9 @@ def refill_after_expiry(load: Load) -> None:
         for node in load.rng.sample(cluster.nodes, len(cluster.nodes)):
             wipe_node(node)
             cluster.sleep_slots(4)
-            wait_until_healthy(load, "incomplete", "unreachable", "syncing")
+            # A further wipe could exceed the tolerated losses.
+            if wait_until_healthy(load, "incomplete", "unreachable").get("incomplete_validators"):
+                break
         expiring_load.check_idle_core(follower)
 
     expiring_load.run_script(wipe_each_validator)

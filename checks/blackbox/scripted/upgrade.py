@@ -25,7 +25,7 @@ def wait_until_healthy(load: Load, *fields: str) -> Any:
         return all(statuses[-1].get(f"{field}_validators") == [] for field in fields)
 
     is_satisfied = poll_until(is_healthy, RECOVERY_TIMEOUT_SECS)
-    load.record_observation("upgrade: status permits the next step", is_satisfied, statuses[-1])
+    load.record_observation("liveness: status permits the next step", is_satisfied, statuses[-1])
     return statuses[-1]
 
 
