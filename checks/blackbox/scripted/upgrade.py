@@ -11,7 +11,7 @@ from ..run import RECOVERY_TIMEOUT_SECS
 from .load import Load, poll_until
 
 HISTORY_SLOTS = 60
-UPGRADE_HORIZON_EPOCHS = 12
+UPGRADE_HORIZON_EPOCHS = 48
 FAULT_FIELDS = ("unreachable", "partitioned", "syncing", "failing_disk")
 
 
