@@ -103,11 +103,12 @@ PROFILES = {
             has_upgrade=True,
         ),
         Profile("upgrade-guide", 24, slot_ms=1_000, has_upgrade=True, is_scripted=True),
+        # No package is reported as expired during the upgrade, so retention must outlast that.
         Profile(
             "upgrade-expiry",
             12,
             slot_ms=1_000,
-            retention_slots=60,
+            retention_slots=150,
             has_upgrade=True,
             is_scripted=True,
             has_load=False,
@@ -119,6 +120,7 @@ PROFILES = {
         Profile("control", 6, fault_slots=range(20, 40), is_control=True),
         Profile("stalls", 9, is_scripted=True),
         Profile("minorities", 9, is_scripted=True),
+        Profile("lost-keys", 9, is_scripted=True, block_ms=100, chain_count=1),
         Profile("copies", 9, is_scripted=True),
         Profile("clocks", 9, is_scripted=True),
         Profile("clock-steps", 9, is_scripted=True),

@@ -1,10 +1,12 @@
 """Runs the script of a profile, and judges its trace."""
 
 import json
+import re
 from collections import Counter
 from dataclasses import asdict
 
 from ..cluster import Cluster
+from ..history import Call
 from ..verdict import Verdict
 from .addresses import move_validators
 from .checks import find_abandoned_hashes, judge_trace
@@ -28,6 +30,7 @@ from .liars import (
 )
 from .links import degrade_links, move_listen_ports, shrink_interface_mtu
 from .load import Load
+from .lost_keys import recover_from_lost_keys
 from .outages import duplicate_directories, stall_quorum, sweep_holder_counts
 from .outputs import fetch_to_outputs
 from .overload import disrupt_workers, overload_validators, restrict_cpus
@@ -60,6 +63,7 @@ SCRIPTS = {
     "leaders": fail_leaders,
     "leaders-liars": fail_leaders_beside_liars,
     "upgrade-guide": upgrade_by_the_guide,
+    "lost-keys": recover_from_lost_keys,
     "slips": make_mistakes,
     "addresses": move_validators,
     "mtu": shrink_interface_mtu,
@@ -122,7 +126,14 @@ def run_scripted_profile(cluster: Cluster, seed: int) -> tuple[Verdict, str]:
         f"{sum(item.call.is_success for item in trace.fetches)} of {len(trace.fetches)} reads"
     )
     summary += "".join(f"\n  {name}: {value:.2f}" for name, value in trace.figures.items())
+    causes = Counter(get_cause(item.call) for item in trace.fetches if not item.call.is_success)
+    summary += "".join(f"\n  {count} reads: {cause}" for cause, count in causes.most_common(5))
     return judge_trace(cluster.history, trace), summary + format_false_messages(trace)
+
+
+def get_cause(call: Call) -> str:
+    """Returns the last line of the log, without its numbers and hashes."""
+    return re.sub(r"0x\w+|\b\d\d?\b", "N", call.log.strip().split("\n")[-1])[:160] or "timeout"
 
 
 def format_false_messages(trace: Trace) -> str:

@@ -142,9 +142,9 @@ class Gateways:
         commitment, content = rng.choice(self.commitments)
         if commitment[VERSION_OFFSET] and rng.random() < 0.2:
             return self.get_false_commitment(commitment, rng)
-        self.get_input(
-            commitment, content, offset=rng.choice([0, rng.randrange(content.byte_count)])
-        )
+        # Release 0.3.0 ignores `Range`.
+        has_range = self.cluster.binary == self.cluster.new_binary and rng.random() < 0.5
+        self.get_input(commitment, content, offset=has_range * rng.randrange(content.byte_count))
 
     def get_false_commitment(self, commitment: bytes, rng: random.Random) -> None:
         """Its checksum is valid, and it has another root or ends beyond the package's exports."""
