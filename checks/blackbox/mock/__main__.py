@@ -12,7 +12,7 @@ from typing import Any
 from ..wire import load_key
 from . import chain, false_batches, false_parts, guarantor, lead, listings, shards, tickets
 from .batch_transport import BatchConnection, BatchServer, BatchStream
-from .coalition import NOT_FOUND, Coalition, Mock, Request
+from .coalition import NOT_FOUND, UNSUPPORTED, Coalition, Mock, Request
 from .transport import Endpoint, Stream
 
 HANDLERS = (
@@ -27,7 +27,6 @@ SENDERS = (
 )
 BATCH_SENDERS = (*false_batches.SENDERS, false_parts.share_parts)
 BATCH_RECEIVED = "batches: a validator's stream decodes as documented"
-UNSUPPORTED = 3
 
 
 async def answer_stream(coalition: Coalition, number: int, stream: Stream) -> None:

@@ -24,6 +24,7 @@ from .transport import Endpoint, Stream, StreamError
 TRUTH = "truth"
 # All mocks mostly send the same variant for this many slots, so that their answers add up.
 PERIOD_SLOTS = 5
+UNSUPPORTED = 3
 NOT_FOUND = 31
 
 

@@ -7,7 +7,7 @@ from functools import partial
 
 from ..scripted.trace import DISTRIBUTED
 from ..wire import Decoder, encode_int, encode_list
-from .coalition import Coalition, Handler, Mock, Request
+from .coalition import UNSUPPORTED, Coalition, Handler, Mock, Request
 from .messages import Guarantee, decode_package, read_guarantee
 from .transport import StreamError
 
@@ -134,7 +134,7 @@ async def answer_submission(request: Request) -> None:
     coalition.packages[claims.package_hash] = package
     variants = ["invalid guarantee", "receipt of another package", "false certificate"]
     variants += ["final refusal", "final refusal of a certified package", "endless progress"]
-    variants += ["false assurances"] * 3 * (request.kind == 252)
+    variants += ["false assurances", "false assurances", "unsupported"] * (request.kind == 252)
     is_colluding = len(coalition.find_members(claims.core, slot)) >= 2
     is_colluding &= 0 <= slot - claims.anchor_slot < coalition.profile.window_slots
     if is_colluding and claims.export_count < MAX_FORGED_EXPORT_COUNT:
@@ -149,6 +149,9 @@ async def answer_submission(request: Request) -> None:
             guarantee = coalition.choose_guarantee()
             assurances = await collect_assurances(coalition, guarantee)
             request.send_reply(b"\1" + guarantee.data, encode_certificate(coalition, assurances))
+        case "unsupported":
+            # The builder then uses CE 200.
+            request.stream.close(UNSUPPORTED)
         case "false assurances":
             guarantee = await obtain_guarantee()
             request.send_reply(
