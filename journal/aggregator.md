@@ -31,3 +31,6 @@ An assurer sends one aggregator at most 25 assurances per second, so that builde
 
 The tail gains as the model says, and the median much less. **Wrong guess: that the unchanged test would show it.** With 30 validators, 100 KB make shards that are too long for calls, and only calls name an aggregator.
 So small networks and maximum packages gain nothing yet. Stand-ins are no aggregators, so a sample shows no gain either. In an overload, queues make every validator look distant, so guarantors then name none.
+
+## Only distant assurers answer it
+On 256 machines each validator sent 620 datagrams per second to aggregators, beside 870 replies. An assurer's detour through its guarantor costs at most their round trip, and a near assurer is among the first to answer anyway. So a guarantor now names the aggregator only to assurers that are more than 50 ms away. In the second target's regions that omits about a third of those datagrams (computed).

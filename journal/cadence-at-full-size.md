@@ -120,7 +120,7 @@ So the first target has neither gained nor lost clearly, and misses 1,500. The e
 | A pair with one starved member | 4.4% late there, and ten times fewer elsewhere | Leave such a pair sooner. A chain now waits for three slow receipts. |
 | A builder on a starved machine | 198 of 384 blocks given up, and 159 of 192 in the first run | Untraced, since both hosts' summaries are lost. Reproduce it with a stalled builder: it may be a chain that cannot catch up. |
 | From the second signature to the receipt | 211 ms, against a limit of about 113 | Measure the assurer's share: up to 10 ms for a commit, the sync and three hand-overs between threads. |
-| Slow leaders of the ledger | Blocks of up to 3.5 s | A leader serves about ten streams per voter and block, in sequence. Use calls, and shorten the 2 s timeout. |
+| Slow leaders of the ledger | Blocks of up to 3.5 s | [Calls and a shorter timeout](slow-leaders.md) |
 | CPU time | 0.45 to 0.55 ms per package beside refine, against an aim of 0.12 | The profile is flat. The link emulation and the history are in it. |
 
 The three clusters used 944 core-hours, of which half went into starting them. A host whose follower cannot keep up waits for 80 blocks, so give a run 200 s after its last slot.

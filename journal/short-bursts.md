@@ -22,3 +22,10 @@ Ending a path's burst after 100 ms of idleness in place of 500 gained 30 to 60 m
 
 ## Choice
 None is in the tree. Each trades an outage against a short queue, and one burst cannot tell them apart. `phases` now prints the pacers' mean rate, which shows whether real machines lose theirs.
+
+## A sender that wakes up late
+In the third run on 256 machines, 86 of the 126 late heavy blocks with 200 down had a builder on a machine that lost over 40% of its CPU time. On three such machines, a copy of 850 KB arrived in 80 to 160 ms at the median, and 350 to 600 at p90. Three copies need 41 ms. The pacers had kept about 500 Mbit/s.
+
+The pacer saved at most 6 ms of sending time. A process that gets the CPU every 20 ms thus uses a third of its link. It now saves 18 ms more, but only while data is waiting, and only on an uplink that has never dropped packets, whose queue may be short. The traces do not show how much of the delay was the pacer's, because the machine's tunnel was starved too.
+
+`sender_that_wakes_up_late_catches_up` stalls all hosts for 20 of every 21 ms. Its three copies took 168 ms to their replies, and take 105.

@@ -21,3 +21,15 @@ A guarantor whose only partner is overdue now also takes over the whole shortfal
 
 **Possible cost:** `cadence-sample --sample-groups 3` at 0290e6e9, on a busy host, stored 11% duplicates. Earlier samples of one group had none. The cause was not traced to this rule or to the takeover of an unsigned guarantor.
 That run passed, with a p99 of 541 ms for heavy packages and 316 for light ones.
+
+## The margin was too small
+On 256 machines the rule made 29% of the pushes duplicates. The run before it shows which waits predict a slow scatter. Rows are the first signer's longest wait for a second signature in the last 3 s, which includes their round trip, with 200 down.
+
+| Longest wait, ms | Share of packages | From the guarantee to the receipt: p50, p90 | With a starved cosigner | Late |
+|---|---|---|---|---|
+| Below 100 | 60% | 204, 249 | 2% | 3 |
+| 100 to 200 | 32% | 211, 265 | 4% | 1 |
+| 200 to 400 | 7% | 222, 272 | 13% | 21 |
+| Above 400 | 0.9% | 302, 622 | 77% | 59 |
+
+**Wrong guess:** that a healthy cosigner is at most 40 ms late. Uploads and refines of 900 KB differ by more, and one such package counted for six. The margin is now 200 ms beyond the round trip, which by this table covers about 3% of the packages. `slightly_late_cosigner_causes_no_duplicate_push` counts 22 pushes, and 34 with the old margin.

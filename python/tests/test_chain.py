@@ -1,9 +1,13 @@
 """A rollup's blocks in a pipeline."""
 
 import asyncio
+import subprocess
+import sys
+from dataclasses import replace
+from pathlib import Path
 
 import pytest
-from harness import generate_data, start_devnet
+from harness import BINARY, ROOT, generate_data, start_devnet
 
 from coreguard import SEGMENT_SIZE, ChainSubmitter, Client, OutcomeUnknownError
 
@@ -97,3 +101,24 @@ async def test_failed_block_stops_its_descendants_but_not_its_ancestors(devnet, 
 async def test_invalid_options_are_refused(devnet, client, options):
     with pytest.raises(ValueError, match=r"max_in_flight is 0|core is 3"):
         await ChainSubmitter(client, devnet.key, 0, **options).__aenter__()
+
+
+@pytest.mark.parametrize("interval_ms", [0, 250])
+def test_rust_python_and_rpc_confirm_the_same_chain(interval_ms):
+    """The script checks each block's report, data and imports."""
+    example = Path(BINARY).parent / "examples/time_chain"
+    options = ["--block-count=8", "--block-len=100000", f"--interval-ms={interval_ms}"]
+    with start_devnet(validators=9) as devnet:
+        command = [sys.executable, ROOT / "python/benchmark_chain.py", example, devnet.directory]
+        output = subprocess.check_output([*command, *options], text=True, timeout=300)
+    counts = [line.split(",")[0] for line in output.splitlines()]
+    assert counts == [f"{name}: 8 blocks" for name in ("Rust", "Python", "JSON-RPC")]
+
+
+def test_extrinsics_are_split_only_if_the_package_specifies_their_length(devnet):
+    package = devnet.build_package(0, generate_data(100_000))
+    assert [len(each) for each in package.split_extrinsics()] == [98_496, 1_504]
+    with pytest.raises(ValueError, match="has 1 bytes, expected 100000"):
+        replace(package, extrinsic_data=b"a").split_extrinsics()
+    with pytest.raises(ValueError, match="is no package"):
+        replace(package, encoding=b"").split_extrinsics()

@@ -37,7 +37,7 @@ mod _native {
         follower::{Cursor, Follower, LedgerCursor, LedgerFollower},
         journal::Journal,
         network::{Network, Parameters, load_secret_key, verify_receipt},
-        package::{build_package, compute_file_root, is_segment_proven},
+        package::{build_package, compute_file_root, is_segment_proven, split_extrinsics},
         runtime::{receive_message, start_runtime},
     };
 

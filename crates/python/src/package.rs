@@ -7,7 +7,7 @@ use coreguard_protocol::{
     Slot, UnverifiedSegment, codec,
 };
 use coreguard_refine::{ItemOutput, Program};
-use pyo3::prelude::*;
+use pyo3::{exceptions::PyValueError, prelude::*};
 
 use crate::{
     errors::{Exception, Result},
@@ -130,6 +130,20 @@ impl PackageArgument {
             Package::decode(&self.encoding).map_err(|error| SubmitError::Rejected(error.into()))?;
         Ok((SignedPackage::new(self.core, &package, vec![self.extrinsic_data]), package))
     }
+}
+
+/// Returns each extrinsic of `package`.
+#[pyfunction]
+pub fn split_extrinsics(package: PackageArgument) -> PyResult<Vec<Bytes>> {
+    let PackageArgument { encoding, mut extrinsic_data, .. } = package;
+    let package = Package::decode(&encoding)
+        .map_err(|error| PyValueError::new_err(format!("encoding is no package: {error}")))?;
+    let (actual_len, expected_len) = (extrinsic_data.len(), package.extrinsics_len());
+    if actual_len != expected_len {
+        let message = format!("extrinsic_data has {actual_len} bytes, expected {expected_len}");
+        return Err(PyValueError::new_err(message));
+    }
+    Ok(package.extrinsic_specs().map(|spec| extrinsic_data.split_to(spec.len as usize)).collect())
 }
 
 /// A `Refinement` of `values.py`.

@@ -25,6 +25,10 @@ class Package:
     def hash(self) -> bytes:
         return blake2b(self.encoding, digest_size=32).digest()
 
+    def split_extrinsics(self) -> list[bytes]:
+        """Returns each extrinsic, as JSON-RPC takes them. Raises `ValueError` for a bad length."""
+        return _native.split_extrinsics(self)
+
 
 @dataclass(frozen=True)
 class Program:

@@ -168,7 +168,7 @@ async fn sender_that_wakes_up_late_catches_up() {
             advance(millis(20)).await;
         }
     });
-    // 41 ms on the link. With 6 ms for each wake-up, they take 189 ms.
+    // 41 ms on the link. With 6 ms for each wake-up, they take 168 ms.
     let (time, lost_share) = measure_slot(&[sender], &peers, 850_000).await;
     assert!(time < millis(130) && lost_share == 0.0, "{time:?}, lost {lost_share}");
     stalls.abort();
