@@ -104,3 +104,10 @@ A chain leaves each core at most once per rotation, so an overload of the whole 
 Those runs had the first version. A review then found that a package of the previous rotation evicted the chain from its core's new group, and that a slow core could not take a chain back from a refusing one. A test with every group slow showed a third fault: 8 blocks became 31 packages. Without the report check, each old package that beat its replacement invalidated all later ones. Only the signed package now continues beside its replacement.
 
 Three more variants had 45 validators, of which nine crash, with blocks of 5 KB every 100 ms, 400 and 900 KB every 500 ms, and 2 MB every second. With slots of 12 s and of 500 ms, every block was on time. With 20 ms of jitter and 0.5% loss, the classes up to 900 KB had 98.5 to 100% on time after the crash. **The blocks of 2 MB had 70%, and up to 6.7 s:** an upload of one half stalled for over a second, and was repeated through a lead. That was left as it is.
+
+## A builder that blames every group for its own stall
+On 256 busy machines, ten rollups had over half of the late blocks, and most of those ran on machines that lost 35 to 60% of their CPU time. When such a builder stalled for a second, its probes timed out. The first group to answer afterwards looked healthier, so the chain moved there, and again. Each block became four to seven uploads over the link that was already the limit, and one stall cost up to 20 s of late blocks.
+
+A probe's timeout now moves a chain only if another group has answered every probe promptly, from before that probe's start until after it. A missing second signature needs the same evidence. A real outage is found no later, because the fallback cores are probed every 400 ms and the timeout is 750.
+
+**Wrong guess:** that one prompt answer within the failed probe's time is enough. A probe that starts as the stall ends overtakes the earlier ones, and `builder_whose_own_link_stalls_blames_no_group` then sent 68 packages for 52 blocks.

@@ -72,5 +72,5 @@ A key at another index still confirms its old shard of a certified report, since
 The range of 32a19a74 was stopped after 886 seeds. Every other incomplete range was stopped for newer code.
 
 ## A restart while the wall clock is set
-Seed 4222 of a later commit broke invariant 6, that no block's time is ahead of every correct clock, by 0.53 s. The network's time was 7,200 s ahead of the wall clocks. Four of six validators then restarted while their wall clocks were set forward, one of them by 0.53 s. Each added its saved offset to the new wall time, so two thirds showed a later time, and the network took the smallest of the four. That is the stated behaviour for two thirds of wrong clocks, and the check saw only wall clocks. It now also counts the time that such a restart shows. It is unchanged for a validator whose wall clock is not behind the network's time.
+Seed 4222 of a later commit broke invariant 6, that no block's time is ahead of every correct clock, by 0.53 s. The network's time was 7,200 s ahead of the wall clocks. Four of six validators then restarted while their wall clocks were set forward, one of them by 0.53 s. Each added its saved offset to the new wall time, so two thirds showed a later time, and the network took the smallest of the four. That is the stated behaviour for two thirds of wrong clocks, and the check saw only wall clocks. It now also counts the time that a restarted process really shows, up to the network's time plus the step. A second reader rejected the first correction, which counted that limit for every restart.
 Later changes to the traffic give that seed another history, so the corrected check has not run on the failing one.

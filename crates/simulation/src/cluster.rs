@@ -299,12 +299,6 @@ impl Cluster {
         let host = &mut self.hosts[usize::from(index)];
         host.start_count += 1;
         host.is_killed = Arc::default();
-        // A process that starts behind its floor adds its saved offset to the wall clock, and so
-        // shows the network's time plus any step of that clock.
-        let (step, network_time) = (host.clock.take_forward_step(), self.network_clock.now());
-        if host.clock.now() < network_time {
-            self.observer.ledger.lock().record_clock(host.validator, network_time + step);
-        }
         let probe = Arc::new(Probe {
             observer: self.observer.clone(),
             host: index,
@@ -331,7 +325,11 @@ impl Cluster {
         let (network, settings) = (self.schedule.network().clone(), host.settings.clone());
         let start =
             Node::start(network, host.seed.clone(), DATA_DIRECTORY.into(), settings, environment);
-        host.node = Some(start.await?);
+        let clock = host.node.insert(start.await?).get_clock();
+        // A process that starts behind its floor adds its saved offset to the wall clock, and so
+        // shows the network's time plus any step of that clock.
+        let max_time = self.network_clock.now() + host.clock.take_forward_step();
+        self.observer.ledger.lock().record_clock(host.validator, clock.now().min(max_time));
         Ok(())
     }
 

@@ -14,7 +14,10 @@ use tokio::{
 };
 use tokio_util::task::AbortOnDropHandle;
 
-use super::guarantors::{PROBE_INTERVAL, find_clock_offset};
+use super::{
+    failover::SILENCE_TIMEOUT,
+    guarantors::{PROBE_INTERVAL, find_clock_offset},
+};
 use crate::Client;
 
 /// The next groups are probed from this long before their rotation. That covers a handshake, and the
@@ -26,6 +29,8 @@ const MIN_IDLE_TIMEOUT: Duration = Duration::from_secs(5);
 /// Each probe wakes three validators. Single packages that are further apart than this are therefore
 /// expected at the same interval again, and their core is probed only around that time.
 const MIN_PAUSED_INTERVAL: Duration = Duration::from_secs(2);
+/// A prompt probe takes at most this much longer than the round trip to the most distant member.
+const MAX_PROMPT_DELAY: Duration = Duration::from_millis(200);
 /// Added to half a round trip, for the signing of a package and the copies that precede it.
 const ARRIVAL_MARGIN: Duration = Duration::from_millis(40);
 /// Well below `MAX_CLOCK_SKEW`, for which the next group holds a package that is early.
@@ -58,10 +63,12 @@ impl Core {
 /// What the probes of one group have shown.
 #[derive(Clone, Copy)]
 pub(super) enum GroupState {
-    /// Two members answered a probe that started at `probe_time`, and sign the current slot.
-    Signing { probe_time: Instant, is_clock_agreed: bool },
-    /// Every probe from `first_probe_time` on has failed.
-    Blocked { first_probe_time: Instant },
+    /// Two members answered a probe that started at `probe_time`, and sign the current slot. Every
+    /// probe from `first_prompt_time` on was answered within [`MAX_PROMPT_DELAY`].
+    Signing { probe_time: Instant, first_prompt_time: Option<Instant>, is_clock_agreed: bool },
+    /// Every probe from `first_probe_time` on has failed. Unless `is_conclusive`, the builder's own
+    /// link or CPU may be the cause.
+    Blocked { first_probe_time: Instant, is_conclusive: bool },
 }
 
 impl GroupMonitor {
@@ -131,13 +138,30 @@ impl Client {
         cores: &[CoreIndex],
         slot: Slot,
     ) -> Option<CoreIndex> {
-        let GroupState::Blocked { first_probe_time } = self.get_group_state(core, slot)? else {
+        let GroupState::Blocked { first_probe_time, is_conclusive: true } =
+            self.get_group_state(core, slot)?
+        else {
             return None;
         };
         cores.iter().copied().find(|&other| {
             let state = self.get_group_state(other, slot);
             matches!(state, Some(GroupState::Signing { probe_time, .. }) if probe_time >= first_probe_time)
                 && self.may_authorize(other, builder, slot)
+        })
+    }
+
+    /// Returns whether a probe that started at `probe_time` and has just failed shows a fault of its
+    /// group. A builder that is stalled itself would only add uploads by moving to another core.
+    pub(super) fn is_failure_conclusive(&self, probe_time: Instant) -> bool {
+        probe_time.elapsed() < SILENCE_TIMEOUT || self.has_prompt_probes_around(probe_time)
+    }
+
+    /// Returns whether some group has answered each probe promptly, from before `time` until after it.
+    pub(super) fn has_prompt_probes_around(&self, time: Instant) -> bool {
+        let cores = self.group_monitor.cores.borrow();
+        cores.values().flat_map(|core| core.groups.values()).any(|state| {
+            matches!(*state, GroupState::Signing { probe_time, first_prompt_time: Some(first_time), .. }
+                if (first_time..=probe_time).contains(&time))
         })
     }
 
@@ -224,18 +248,34 @@ impl Client {
             guarantors.iter().filter_map(|guarantor| self.get_round_trip_time(guarantor)).max();
         let (rotation, current_slot) =
             (self.parameters().get_rotation(slot), self.get_current_slot());
+        let is_conclusive = self.is_failure_conclusive(probe_time);
         self.group_monitor.cores.send_modify(|cores| {
             let Some(core) = cores.get_mut(&core) else { return };
             if rotation.contains(&current_slot) {
                 core.round_trip_time = round_trip_time.unwrap_or_default();
             }
             let state = match (statuses, core.groups.get(&rotation.end)) {
-                (Some(statuses), _) => GroupState::Signing {
-                    probe_time,
-                    is_clock_agreed: find_clock_offset(statuses).is_none(),
+                (Some(statuses), previous) => {
+                    let first_time = match previous {
+                        Some(&GroupState::Signing { first_prompt_time: Some(time), .. }) => time,
+                        _ => probe_time,
+                    };
+                    let max_duration = round_trip_time.unwrap_or_default() + MAX_PROMPT_DELAY;
+                    GroupState::Signing {
+                        probe_time,
+                        first_prompt_time: (probe_time.elapsed() <= max_duration)
+                            .then_some(first_time),
+                        is_clock_agreed: find_clock_offset(statuses).is_none(),
+                    }
+                }
+                (
+                    None,
+                    Some(&GroupState::Blocked { first_probe_time, is_conclusive: was_conclusive }),
+                ) => GroupState::Blocked {
+                    first_probe_time,
+                    is_conclusive: is_conclusive || was_conclusive,
                 },
-                (None, Some(&blocked @ GroupState::Blocked { .. })) => blocked,
-                (None, _) => GroupState::Blocked { first_probe_time: probe_time },
+                (None, _) => GroupState::Blocked { first_probe_time: probe_time, is_conclusive },
             };
             core.groups.insert(rotation.end, state);
             core.groups.retain(|&rotation_end, _| rotation_end > current_slot);

@@ -353,6 +353,28 @@ fn chain_moves_once_if_all_its_groups_sign_late() {
 }
 
 #[test]
+fn builder_whose_own_link_stalls_blames_no_group() {
+    for delay_ms in [500, 800, 1_100] {
+        run_chain(async |cluster, mut rollup| {
+            let options = ChainOptions { fallback_cores: vec![1, 2, 3], ..Default::default() };
+            let mut chain = start_chain(cluster, options).await;
+            let builder = *cluster.list_clients().end();
+            cluster.wait_for_rotation().await;
+            for _ in 0..4 {
+                rollup.submit_blocks(&mut chain, 9).await;
+                let delay = Duration::from_millis(delay_ms);
+                cluster.network.set_link(builder, Link { delay, ..cluster.link });
+                rollup.submit_blocks(&mut chain, 4).await;
+                cluster.network.set_link(builder, cluster.link);
+            }
+            let (receipts, latencies) = rollup.expect_chain(0..52).await;
+            let outcome = (list_cores(&receipts), rollup.count_packages());
+            assert_eq!(outcome, ([0].into(), 52), "{delay_ms} ms: {latencies:.2?}");
+        });
+    }
+}
+
+#[test]
 fn chain_skips_a_fallback_core_that_does_not_authorize_its_builder() {
     let config =
         ClusterConfig { epoch_count: 1, packages_per_slot: 48, ..ClusterConfig::new(1, 12) };

@@ -208,11 +208,12 @@ impl PackageTask {
             if *self.is_paused.borrow() && !is_stale {
                 continue;
             }
+            let probe_time = Instant::now();
             let can_sign = client.probe_group(core).await;
             if is_stale && can_sign {
                 return;
             }
-            if is_refused || !can_sign {
+            if is_refused || !can_sign && client.is_failure_conclusive(probe_time) {
                 let ChainEntry { block_index, package, .. } = self.entry;
                 let stall =
                     Stall { block_index, hash: package.package_hash, core, is_refused: can_sign };
@@ -229,10 +230,12 @@ impl PackageTask {
     ) -> Infallible {
         let start_time = Instant::now();
         first_signature.notified().await;
+        let signature_time = Instant::now();
         sleep(start_time.elapsed().max(MIN_COSIGNATURE_TIMEOUT)).await;
         while observer.get_guarantee().is_none() {
             // If the builder's link is the limit, a second upload would slow the first.
             if observer.get_phase(self.package.core) != Some(Phase::Uploading)
+                && self.shared.client.has_prompt_probes_around(signature_time)
                 && !*self.is_paused.borrow()
             {
                 let _ =
