@@ -119,6 +119,9 @@ def falsify_assurances(request: Request, guarantee: Guarantee) -> bytes:
 async def answer_submission(request: Request) -> None:
     coalition, mock, rng = request.coalition, request.mock, request.coalition.rng
     if request.kind == 252:
+        # After this refusal, the builder uses CE 200.
+        if rng.random() < 0.5:
+            return request.stream.close(UNSUPPORTED)
         # The builder keeps its direction open, and the real guarantors have their own copies.
         await request.stream.read_message()
         package = decode_package(await request.stream.read_message())
@@ -134,7 +137,7 @@ async def answer_submission(request: Request) -> None:
     coalition.packages[claims.package_hash] = package
     variants = ["invalid guarantee", "receipt of another package", "false certificate"]
     variants += ["final refusal", "final refusal of a certified package", "endless progress"]
-    variants += ["false assurances", "false assurances", "unsupported"] * (request.kind == 252)
+    variants += ["false assurances"] * 2 * (request.kind == 252)
     is_colluding = len(coalition.find_members(claims.core, slot)) >= 2
     is_colluding &= 0 <= slot - claims.anchor_slot < coalition.profile.window_slots
     if is_colluding and claims.export_count < MAX_FORGED_EXPORT_COUNT:
@@ -149,9 +152,6 @@ async def answer_submission(request: Request) -> None:
             guarantee = coalition.choose_guarantee()
             assurances = await collect_assurances(coalition, guarantee)
             request.send_reply(b"\1" + guarantee.data, encode_certificate(coalition, assurances))
-        case "unsupported":
-            # The builder then uses CE 200.
-            request.stream.close(UNSUPPORTED)
         case "false assurances":
             guarantee = await obtain_guarantee()
             request.send_reply(

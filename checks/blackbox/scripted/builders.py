@@ -165,8 +165,9 @@ class Builders:
 
     def fetch_selected_file(self, work: Work, selection: list[str], purpose: str | None) -> None:
         path = self.files.create_path()
+        source = [] if "--archive" in selection else ["--from-shards"]
         call = self.cluster.run_client_command(
-            *["fetch", "file", *selection, "--from-shards", "--output", str(path)],
+            *["fetch", "file", *selection, *source, "--output", str(path)],
             kill_after_secs=READ_TIMEOUT_SECS,
         )
         output = take_file(path)

@@ -135,8 +135,10 @@ class Load:
         for task in self.final_tasks:
             task()
 
-    def start_follower(self, is_final: bool, cores: Sequence[int] = ()) -> CursorFollower:
-        follower = CursorFollower(self.cluster, self.trace, is_final, cores)
+    def start_follower(
+        self, is_final: bool, cores: Sequence[int] = (), options: Sequence[str] = ()
+    ) -> CursorFollower:
+        follower = CursorFollower(self.cluster, self.trace, is_final, cores, options)
         self.exit_stack.callback(follower.kill_process)
         return follower
 

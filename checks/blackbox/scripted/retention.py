@@ -2,10 +2,12 @@
 
 import random
 from collections.abc import Callable
+from functools import partial
 
 from ..history import Content
 from ..package_checks import describe_call
 from ..run import RECOVERY_TIMEOUT_SECS
+from .archive import read_archive, write_archive_briefly
 from .builders import UNKNOWN_TEXT
 from .load import Load, poll_until
 from .outages import wipe_node
@@ -75,8 +77,9 @@ class ExpiringLoad:
         is_listed = call.is_success and result["report_hash"] in str(call.result)
         load.record_observation(IDLE_CORE_WORKS, is_listed, describe_call(call))
 
-    def run_script(self, script: Callable[[], None]) -> None:
+    def run_script(self, script: Callable[[], None], has_archive: bool = False) -> None:
         load, cluster, trace = self.load, self.cluster, self.load.trace
+        cluster.sleep_until(2)
         first = self.builders.publish_file(load.create_rng(), self.idle_core, kill_share=0)
         with load.exit_stack as stack:
             load.gateways = Gateways(cluster, trace)
@@ -87,10 +90,13 @@ class ExpiringLoad:
                 (self.put_input, 1, 2),
                 (self.get_input, 2, 0.5),
                 (self.fetch_oldest_file, 2, 0.5),
+                (partial(write_archive_briefly, load), 2 * has_archive, 2),
             ):
                 script()
             load.wait_for_followers(load.followers)
             self.check_expiry(first.result["package_hash"])
+            if has_archive:
+                read_archive(load)
 
     def check_expiry(self, package_hash: str) -> None:
         call = self.cluster.run_client_command(
@@ -123,7 +129,7 @@ def refill_after_expiry(load: Load) -> None:
                 break
         expiring_load.check_idle_core(follower)
 
-    expiring_load.run_script(wipe_each_validator)
+    expiring_load.run_script(wipe_each_validator, has_archive=True)
 
 
 def upgrade_during_expiry(load: Load) -> None:

@@ -28,10 +28,15 @@ class CursorFollower:
     """`follow` on `cores`, by default all. Each restart is a SIGKILL."""
 
     def __init__(
-        self, cluster: Cluster, trace: Trace, is_final: bool = False, cores: Sequence[int] = ()
+        self,
+        cluster: Cluster,
+        trace: Trace,
+        is_final: bool = False,
+        cores: Sequence[int] = (),
+        options: Sequence[str] = (),
     ) -> None:
         outputs = trace.final_followers if is_final else trace.followers
-        self.cluster, self.options = cluster, ["--final"] * is_final
+        self.cluster, self.options = cluster, ["--final"] * is_final + [*options]
         self.name = f"{'final-' * is_final}follower-{len(outputs)}"
         self.output = FollowerOutput(self.name, [*(cores or range(cluster.profile.core_count))])
         self.output_path = cluster.directory / f"{self.name}.jsonl"
@@ -78,10 +83,10 @@ class Gateways:
         self.prefixes = {self.writer: [], self.reader: reader_prefix}
         self.processes = {address: self.spawn_process(address) for address in self.prefixes}
 
-    def spawn_process(self, address: str) -> subprocess.Popen[bytes]:
+    def spawn_process(self, address: str, *options: str) -> subprocess.Popen[bytes]:
         cluster = self.cluster
         command = [*self.prefixes[address], str(cluster.binary), "gateway", "--listen", address]
-        command += [*cluster.network_options, "--timeout-secs", "15"]
+        command += [*cluster.network_options, "--timeout-secs", "15", *options]
         command += ["--key", "builder.key", "--core", "0"] * (address == self.writer)
         return cluster.spawn(command, cluster.directory / "gateway.log")
 
@@ -95,9 +100,9 @@ class Gateways:
         for address in self.processes:
             self.kill_process(address)
 
-    def restart_process(self, address: str) -> None:
+    def restart_process(self, address: str, *options: str) -> None:
         self.kill_process(address)
-        self.processes[address] = self.spawn_process(address)
+        self.processes[address] = self.spawn_process(address, *options)
 
     def send_request(
         self, address: str, path: str, body: bytes | None, **headers: str
