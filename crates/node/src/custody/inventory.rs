@@ -258,8 +258,8 @@ impl Synchronizer {
         inventory.expire(oldest);
         while let Some(first) = stale_slots.first().cloned() {
             let limit = self.skip_empty_slots(first.clone()).await?.saturating_add(SLOTS_PER_SCAN);
-            let ends = stale_slots.overlapping(first.start..limit).map(|slots| slots.end);
-            let anchors = first.start..ends.last().unwrap_or(first.end).min(limit);
+            let mut ends = stale_slots.overlapping(first.start..limit).map(|slots| slots.end);
+            let anchors = first.start..ends.next_back().unwrap_or(first.end).min(limit);
             let missing = self.list_missing(anchors.clone()).await?;
             inventory.verdicts.lock().retain_missing(anchors.clone(), &missing);
             inventory.state.lock().set_missing(anchors.clone(), &missing);
