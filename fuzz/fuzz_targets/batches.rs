@@ -1,12 +1,12 @@
-//! An endpoint survives any frames of a validator's batch streams, and holds a bounded number of
-//! streams. The input is a sequence of datagram payloads, each after a length byte.
+//! An endpoint survives any frames of a validator's batch streams and calls, and holds a bounded
+//! number of streams. The input is a sequence of datagram payloads, each after a length byte.
 #![no_main]
 
 use std::time::Duration;
 
 use coreguard_fuzz::define_target;
 use coreguard_network::{
-    EndpointConfig, Incoming, PeerDetails, Role, TrafficClass,
+    Endpoint, EndpointConfig, Incoming, PeerDetails, Role, TrafficClass,
     simulation::{Link, Network, get_address},
 };
 use tokio::time::sleep;
@@ -20,6 +20,14 @@ async fn echo_messages(Incoming { mut stream, .. }: Incoming) -> coreguard_netwo
     }
     stream.finish();
     Ok(())
+}
+
+async fn echo_calls(endpoint: Endpoint) {
+    while let Some(calls) = endpoint.accept_calls().await {
+        for call in calls {
+            _ = call.split_messages().map(|[message]| call.reply(message));
+        }
+    }
 }
 
 #[tokio::main(flavor = "current_thread", start_paused = true)]
@@ -41,6 +49,9 @@ async fn check(mut data: &[u8]) {
     network.set_cuts([(1, 0)]);
     let mut stream = server.open_short(&peers[0], 1, TrafficClass::Shards, 9_000).await.unwrap();
     stream.send(vec![7; 9_000]).await.unwrap();
+    let calls = server.create_call_set(1);
+    assert!(calls.send(0, &peers[0].id, TrafficClass::Shards, &[vec![7; 10].into()]));
+    tokio::spawn(echo_calls(server.clone()));
     let acceptor = server.clone();
     tokio::spawn(async move {
         while let Some(incoming) = acceptor.accept().await {
@@ -58,13 +69,17 @@ async fn check(mut data: &[u8]) {
 
 fn build_seeds() -> Vec<Vec<u8>> {
     let build_seed = |id: u8| {
-        let payloads: [&[u8]; 6] = [
+        let payloads: [&[u8]; _] = [
             &[1, 0, 0, 0, id, 0, 0, 0, 7, 0, 0, 5, 8, 9],
             &[1, 0, 0, 0, id, 0, 0, 0, 7, 0, 0, 0, 200, 2, 0, 0, 0],
             &[2, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0b1011, 0, 0, 0, 9],
             &[3, 0, 0, 0, 0],
             &[4, 0, 0, 0, id + 4, 0, 0, 0, 0, 0, 0, 0, 1],
             &[5, 0, 0, 0, id ^ 1, 0, 0, 0, 0, 0, 0, 0, 1],
+            &[6, 0, 0, 0, id, 1, 0, 6, 0, 4, 8, 9],
+            &[6, 0, 0, 0, id, 1, 0, 6, 0, 0, 2, 0, 0, 0],
+            &[7, 0, 0, 0, id - 1, 8, 9],
+            &[8, 0, 0, 0, id - 2, 0, 0, 0, 0, 0, 0, 0, 1],
         ];
         payloads.map(|payload| [&[payload.len() as u8], payload].concat()).concat()
     };

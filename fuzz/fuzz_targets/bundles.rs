@@ -2,9 +2,10 @@
 #![no_main]
 
 use bytes::Bytes;
+use coreguard_client::PackageBuilder;
 use coreguard_fuzz::{FIXTURE, define_target};
-use coreguard_protocol::{ChainView, Package, VerifiedBundle, is_within_limits};
-use coreguard_refine::{BuilderAuthorizer, BuiltinRefiner, compute_report};
+use coreguard_protocol::{ChainView, Package, SEGMENT_LEN, VerifiedBundle, is_within_limits};
+use coreguard_refine::{BuilderAuthorizer, BuiltinRefiner, Program, compute_report};
 use coreguard_simulation::get_builder_key;
 
 const MAX_EXPORT_COUNT: usize = 70;
@@ -36,7 +37,14 @@ fn check(data: &[u8]) -> Option<()> {
 }
 
 fn build_seeds() -> Vec<Vec<u8>> {
-    vec![FIXTURE.package.bundle.encoded().to_vec()]
+    // A layout of two rows of one cell each: `file_len`, `row_count` and `row_len`.
+    let payload = [SEGMENT_LEN, 2, SEGMENT_LEN / 2].map(|field| (field as u32).to_le_bytes());
+    let rows = Bytes::from(vec![7; SEGMENT_LEN]);
+    let builder = PackageBuilder::new(Program::PublishTransposed.code_hash());
+    let builder = builder.payload(payload.as_flattened()).extrinsic(rows.clone()).export_count(1);
+    let work = builder.refine_gas_limit(MAX_GAS).build().unwrap();
+    let transposed = work.sign(FIXTURE.schedule.network(), 0, 0, &get_builder_key());
+    vec![FIXTURE.package.bundle.encoded().to_vec(), [transposed.encoded, rows].concat()]
 }
 
 define_target!(check, build_seeds);

@@ -7,10 +7,47 @@ use std::{
     sync::LazyLock,
 };
 
+use bytes::Bytes;
 use coreguard_fuzz::{build_record, define_target, open_store};
-use coreguard_store::{FileSystem, Key, MemoryFileSystem};
+use coreguard_store::{
+    EventAge, EventChunk, EventFileLimits, EventSpan, FileSystem, Key, MemoryFileSystem, StateFiles,
+};
 
 const RECORD_COUNT: u8 = 14;
+/// The ledger's log has a second checkpoint from this item on, and the first event files are sealed.
+const CHECKPOINT_ID: u8 = 10;
+const EVENT_LIMITS: EventFileLimits = EventFileLimits { chunk_count: 6, slot_count: 100 };
+
+fn build_item(id: u8) -> Bytes {
+    vec![id; 20].into()
+}
+
+fn write_ledger(files: &StateFiles) {
+    let (mut log, _) = files.open_checkpoint_log("ledger").unwrap();
+    let events = files.open_event_files(EVENT_LIMITS).unwrap();
+    for id in 1..=RECORD_COUNT {
+        let items = [build_item(id)];
+        if id == CHECKPOINT_ID { log.replace(&items) } else { log.append(&items) }.unwrap();
+        let (indices, slots) = (id.into()..u64::from(id) + 1, id.into()..=id.into());
+        let chunk = EventChunk { core: (id % 2).into(), indices, slots, content: build_item(id) };
+        events.write_chunks(EventAge::Recent, &[chunk]).unwrap();
+    }
+}
+
+fn check_ledger(files: &StateFiles) {
+    if let Ok((_, items)) = files.open_checkpoint_log("ledger") {
+        let generations = [1..=CHECKPOINT_ID - 1, CHECKPOINT_ID..=RECORD_COUNT];
+        let generations = generations.map(|ids| Vec::from_iter(ids.map(build_item)));
+        assert!(generations.iter().any(|generation| generation.starts_with(&items)));
+    }
+    let Ok(events) = files.open_event_files(EVENT_LIMITS) else { return };
+    for id in 1..=RECORD_COUNT {
+        match events.read_span((id % 2).into(), id.into(), Some(id.into())) {
+            EventSpan::Stored(content) => assert_eq!(content, build_item(id)),
+            span => assert!(matches!(span, EventSpan::Missing { .. }), "{span:?}"),
+        }
+    }
+}
 
 static DISK: LazyLock<(MemoryFileSystem, Vec<PathBuf>)> = LazyLock::new(|| {
     let disk = MemoryFileSystem::new(0);
@@ -21,7 +58,9 @@ static DISK: LazyLock<(MemoryFileSystem, Vec<PathBuf>)> = LazyLock::new(|| {
         store.maintain().unwrap();
     }
     store.files().write_state("name", b"value").unwrap();
-    let directories = ["", "sections", "index", "state"].map(|name| Path::new("/data").join(name));
+    write_ledger(store.files());
+    let directories =
+        ["", "sections", "index", "state", "ledger"].map(|name| Path::new("/data").join(name));
     let list_files = |directory: &PathBuf| -> Vec<PathBuf> {
         let names = disk.list(directory).unwrap();
         assert!(!names.is_empty(), "{} is empty", directory.display());
@@ -43,6 +82,7 @@ fn check(data: &[u8]) -> Option<()> {
     }
     let store = open_store(&disk).ok()?;
     _ = (store.scrub(1 << 20), store.maintain());
+    check_ledger(store.files());
     for id in 1..=RECORD_COUNT {
         let expected = build_record(id);
         for found in store.find(Key::Package([id; 32])).unwrap_or_default() {
@@ -64,7 +104,9 @@ fn check(data: &[u8]) -> Option<()> {
 }
 
 fn build_seeds() -> Vec<Vec<u8>> {
-    (0..DISK.1.len() as u8).map(|file| vec![file, 100, 0, 1]).collect()
+    // The offsets are in a file's first block, a section's tail copies, and its packed commits.
+    let list_edits = |file| [0, 0x10, 0x20, 0x30].map(|high| vec![file, 100, high, 1]);
+    (0..DISK.1.len() as u8).flat_map(list_edits).collect()
 }
 
 define_target!(check, build_seeds);

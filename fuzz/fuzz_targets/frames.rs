@@ -2,26 +2,13 @@
 #![no_main]
 
 use bytes::Bytes;
-use coreguard_fuzz::{define_target, encode_frames};
+use coreguard_fuzz::{define_target, encode_frames, split_frames};
 use coreguard_network::{
     EndpointConfig, PeerDetails, Role, TrafficClass,
     simulation::{Link, Network, get_address},
 };
 
 const MAX_MESSAGE_LEN: usize = 3_000;
-
-/// Returns the complete messages, and whether the stream ends after them.
-fn split_frames(mut data: &[u8]) -> (Vec<&[u8]>, bool) {
-    let mut messages = Vec::new();
-    while let Some((prefix, rest)) = data.split_first_chunk()
-        && let len @ ..=MAX_MESSAGE_LEN = u32::from_le_bytes(*prefix) as usize
-        && let Some((message, rest)) = rest.split_at_checked(len)
-    {
-        messages.push(message);
-        data = rest;
-    }
-    (messages, data.is_empty())
-}
 
 #[tokio::main(flavor = "current_thread", start_paused = true)]
 async fn check(data: &[u8]) {
@@ -35,7 +22,7 @@ async fn check(data: &[u8]) {
     sender.write_unframed(Bytes::copy_from_slice(data)).await.unwrap();
     sender.finish();
     let mut stream = server.accept().await.unwrap().stream;
-    let (messages, is_complete) = split_frames(data);
+    let (messages, is_complete) = split_frames(data, MAX_MESSAGE_LEN);
     for expected in messages {
         assert_eq!(stream.receive(MAX_MESSAGE_LEN).await.unwrap(), expected);
     }

@@ -1,21 +1,15 @@
 //! Every message type decodes only its canonical encoding. The first byte selects the type.
 #![no_main]
 
-use coreguard_fuzz::{FIXTURE, build_announcement, define_target};
+use coreguard_fuzz::{FIXTURE, build_announcement, decode_canonical as decode, define_target};
+use coreguard_ledger::Request;
 use coreguard_protocol::{
     AddressAnnouncement, Assurance, ChainView, Refusal, ReportGuarantee, Schedule, ValIndex,
     VerifiedGuarantee,
-    codec::{self, Decode, Encode},
+    codec::{self, Encode},
     messages::*,
 };
 use coreguard_refine::{Diagnosis, Fault, ProgramLog, PvmRun};
-
-fn decode<T: Decode + Encode>(data: &[u8]) -> Option<T> {
-    if let Ok(values) = codec::decode_sequence::<T>(data) {
-        assert_eq!(codec::encode_sequence(values), data);
-    }
-    codec::decode(data).ok().inspect(|value: &T| assert_eq!(value.encode(), data))
-}
 
 fn check(data: &[u8]) -> Option<()> {
     let ((selector, data), schedule) = (data.split_first()?, &*FIXTURE.schedule);
@@ -58,6 +52,13 @@ fn check(data: &[u8]) -> Option<()> {
         }
         18 => _ = decode::<(ReportGuarantee, ShardParts)>(data),
         19 => _ = decode::<EarlyShardHeader>(data)?.get_part_lens(schedule.parameters()),
+        20 => _ = decode::<DirectHeader>(data),
+        21 => _ = decode::<RepairRequest>(data)?.validate(schedule.parameters()),
+        22 => _ = decode::<RepairReply>(data),
+        23 => {
+            let status = decode::<RepairStatus>(data)?;
+            _ = (status.estimate_remaining_time(), count_fewest_holders([&status]));
+        }
         24 => _ = decode::<AddressAnnouncement>(data)?.address?.get_port(),
         25 => _ = decode::<HandoverStatement>(data),
         26 => _ = decode::<HandoverReply>(data),
@@ -68,6 +69,8 @@ fn check(data: &[u8]) -> Option<()> {
         31 => _ = RelayReply::decode(data),
         // A PVM worker's reply.
         32 => _ = decode::<Result<PvmRun, String>>(data)?.ok()?.result.err()?.to_string(),
+        33 => _ = decode::<BudgetUse>(data),
+        34 => _ = decode::<Request>(data),
         _ => _ = decode::<LotteryStatus>(data),
     }
     Some(())
@@ -88,10 +91,10 @@ fn build_seeds() -> Vec<Vec<u8>> {
         (5_u8, GuaranteeLookup::Found(vec![guarantee.clone()])).encode(),
         [vec![15], vec![0; 886]].concat(),
         (17_u8, vec![(1_u16, [vec![1_u8; 200], vec![], vec![2; 3]])]).encode(),
-        (20_u8, 0..8_u32, vec![0_u16], [0_u8; 32]).encode(),
-        (21_u8, [8_u32; 3], Some(vec![(1_u32, [1_u8; 32])])).encode(),
-        (22_u8, vec![0_u16], vec![0_u32, 1]).encode(),
-        (23_u8, vec![[1_u8; 32]], vec![[2_u8; 32]]).encode(),
+        (20_u8, 0_u16, vec![guarantee], Some(1_u16), true).encode(),
+        (21_u8, 0_u16, true, vec![RepairTarget::from(FIXTURE.receipt.guarantee())]).encode(),
+        (22_u8, 1_u8, [vec![1_u8; 20], vec![], vec![2; 3]]).encode(),
+        (23_u8, vec![0..8_u32, 9..10], [1_u64; 4]).encode(),
         (24_u8, build_announcement()).encode(),
         (32_u8, Ok::<_, String>(run)).encode(),
     ]

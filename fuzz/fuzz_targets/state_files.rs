@@ -6,12 +6,27 @@ use std::{sync::LazyLock, time::Duration};
 use coreguard_fuzz::{
     ClusterThread, FIXTURE, Fixture, Inputs, build_announcement, build_config, define_target,
 };
+use coreguard_ledger::Entry;
 use coreguard_protocol::{ChainView, codec::Encode, messages::ListPosition};
 use coreguard_simulation::Cluster;
 use tokio::time::sleep;
 
-const NAMES: [&str; 7] =
-    ["time-floor", "closed-slots", "addresses", "settled-end", "sweep-slot", "scrub", "schedule"];
+const NAMES: [&str; 14] = [
+    "time-floor",
+    "closed-slots",
+    "addresses",
+    "settled-end",
+    "lost-end",
+    "scrub",
+    "schedule",
+    "custody-cursor",
+    "indexed-events",
+    "ledger-inherited",
+    "parent-search",
+    "revalidation",
+    "quarantined-reports",
+    "running-time",
+];
 const INPUTS_PER_CLUSTER: usize = 1_000;
 
 static CLUSTER: LazyLock<ClusterThread> =
@@ -44,6 +59,13 @@ fn build_seeds() -> Vec<Vec<u8>> {
         (4_u8, 1_u32).encode(),
         (5_u8, 1_u64).encode(),
         (6_u8, FIXTURE.schedule.get_records(0, 1)).encode(),
+        (7_u8, vec![(1_u64, vec![(0_u64, 1_u64)], None::<u8>); 2], 1_u32, vec![0_u8; 8]).encode(),
+        (8_u8, vec![1_u64; 2]).encode(),
+        (9_u8, 1_u32, vec![Entry::from(FIXTURE.receipt.guarantee())]).encode(),
+        (10_u8, Some(0_u16), 1_u64, vec![(0_u32, 1_u32)]).encode(),
+        (11_u8, 0_u32, None::<u8>, vec![(0_u32, 1_u32)]).encode(),
+        (12_u8, vec![position]).encode(),
+        (13_u8, 1_u64, vec![[1_u64; 2]], false).encode(),
     ]
 }
 

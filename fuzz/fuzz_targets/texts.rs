@@ -1,7 +1,7 @@
-//! A gateway's commitment, a follower's cursor and an announced address survive a round trip.
+//! A gateway's commitment, a follower's cursors and an announced address survive a round trip.
 #![no_main]
 
-use coreguard_client::{Cursor, PackageFilter};
+use coreguard_client::{Cursor, LedgerCursor, PackageFilter};
 use coreguard_coding::hash_many;
 use coreguard_fuzz::{FIXTURE, define_target};
 use coreguard_protocol::{ChainView, Hash, HostPort};
@@ -31,6 +31,9 @@ fn check(data: &[u8]) {
         if let Ok(cursor) = text.parse::<Cursor>() {
             assert!(text.to_lowercase().contains(&cursor.to_string()[2..]));
         }
+        if let Ok(cursor) = text.parse::<LedgerCursor>() {
+            assert!(text.to_lowercase().contains(&cursor.to_string()[2..]));
+        }
         if let Ok(address) = text.parse::<HostPort>() {
             assert_ne!(address.get_port(), 0);
             assert_eq!(address.to_string().parse(), Ok(address));
@@ -46,11 +49,13 @@ fn build_seeds() -> Vec<Vec<u8>> {
         CertifiedCommitment { core: 1, event_index: 2, segments_root, offset: 3, input_len: 4 };
     let certified = Commitment::Certified(certified).to_bytes(network);
     let filter = PackageFilter { cores: [0, 1].into(), builder: None };
-    let cursor = hex::decode(&Cursor::new(network, filter, 1).to_string()[2..]).unwrap();
+    let strip_checksum =
+        |text: String| hex::decode(&text[2..text.len() - 2 * size_of::<Hash>()]).unwrap();
     vec![
         Commitment::Content(content).to_bytes(network),
         certified[..certified.len() - 8].to_vec(),
-        cursor[..cursor.len() - size_of::<Hash>()].to_vec(),
+        strip_checksum(Cursor::new(network, filter.clone(), 1).to_string()),
+        strip_checksum(LedgerCursor::new(network, filter, 1).to_string()),
         b"validator.example.com:9000".to_vec(),
         b"[2001:db8::1]:9000".to_vec(),
     ]

@@ -1,5 +1,7 @@
 //! What the fuzz targets share: valid inputs from a simulated network, and the mutator.
 
+pub mod ledger;
+
 use std::{
     sync::{Arc, LazyLock, Mutex, mpsc},
     thread,
@@ -9,7 +11,11 @@ use std::{
 use bytes::Bytes;
 use coreguard_client::{PackageBuilder, SubmitOptions};
 use coreguard_network::simulation::get_address;
-use coreguard_protocol::{AddressAnnouncement, ChainView, Schedule, VerifiedReceipt, development};
+use coreguard_protocol::{
+    AddressAnnouncement, ChainView, Schedule, VerifiedReceipt,
+    codec::{self, Decode, Encode},
+    development,
+};
 use coreguard_simulation::{Cluster, ClusterConfig, TestPackage, simulate};
 use coreguard_store::{
     Entry, Identity, MemoryFileSystem, Record, ShardData, Store, StoreConfig, Tuning,
@@ -41,6 +47,14 @@ pub fn mutate(seeds: &[Vec<u8>], data: &mut [u8], len: usize, max_len: usize, dr
     }
     data[..seed.len()].copy_from_slice(seed);
     seed.len()
+}
+
+/// Decodes `data`, and checks that it is the only encoding of that value, or of a sequence of them.
+pub fn decode_canonical<T: Decode + Encode>(data: &[u8]) -> Option<T> {
+    if let Ok(values) = codec::decode_sequence::<T>(data) {
+        assert_eq!(codec::encode_sequence(values), data);
+    }
+    codec::decode(data).ok().inspect(|value: &T| assert_eq!(value.encode(), data))
 }
 
 /// A certified package that imports from another.
@@ -135,6 +149,19 @@ impl ClusterThread {
 pub fn encode_frames(messages: &[&[u8]]) -> Vec<u8> {
     let encode = |message: &&[u8]| [&(message.len() as u32).to_le_bytes(), *message].concat();
     messages.iter().flat_map(encode).collect()
+}
+
+/// Returns the complete messages of up to `max_len` bytes, and whether `data` ends after them.
+pub fn split_frames(mut data: &[u8], max_len: usize) -> (Vec<&[u8]>, bool) {
+    let mut messages = Vec::new();
+    while let Some((prefix, rest)) = data.split_first_chunk()
+        && let len = u32::from_le_bytes(*prefix) as usize
+        && let Some((message, rest)) = rest.split_at_checked(len).filter(|_| len <= max_len)
+    {
+        messages.push(message);
+        data = rest;
+    }
+    (messages, data.is_empty())
 }
 
 /// Returns host 0's announcement of the address that it has anyway.
