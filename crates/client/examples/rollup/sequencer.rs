@@ -1,10 +1,11 @@
-//! Makes one block per slot, and resumes after its own crash.
+//! Makes at most one block per slot, and resumes after its own crash.
 //!
 //! Each block has a [`Journal`], which is removed only after the checkpoint has passed the block.
 //! A restart therefore resumes the same package, and no block is lost. A block is published twice only
 //! if the ledger closes its slot without certifying it.
 //!
-//! It builds only on final blocks, so several sequencers may run at once, as during a failover.
+//! It builds only on final blocks, so several sequencers may run at once, as during a failover. A
+//! block therefore takes about two of the ledger's intervals, also if slots are shorter.
 
 use std::{convert::Infallible, fs, path::PathBuf};
 
