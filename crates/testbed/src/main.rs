@@ -20,6 +20,7 @@ use coreguard_testbed::{
     scenario::{Overrides, ScenarioError},
     summary::Summary,
     validator,
+    workload::run_followers,
 };
 use serde::Serialize;
 use tokio::signal::unix::{SignalKind, signal};
@@ -70,6 +71,8 @@ enum Command {
     },
     #[command(hide = true)]
     Validator(validator::Arguments),
+    #[command(hide = true)]
+    Followers,
 }
 
 #[derive(Args)]
@@ -105,6 +108,7 @@ fn main() -> ExitCode {
         Command::Slots { summaries } => print_slots(&summaries).map(|()| true),
         Command::Phases { summaries } => print_phases(&summaries).map(|()| true),
         Command::Validator(arguments) => validator::run(arguments).map(|()| true),
+        Command::Followers => run_followers().map(|()| true),
     };
     match result {
         Ok(true) => ExitCode::SUCCESS,

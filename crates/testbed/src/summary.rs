@@ -87,6 +87,9 @@ pub struct LocalTallies {
     pub receipts: Tally,
     /// Validator processes that ended without a fault.
     pub processes: Tally,
+    /// The packages and the order that each of the scenario's `followers` has returned.
+    #[serde(default)]
+    pub followers: Tally,
 }
 
 /// What a builder offered and got.
@@ -225,10 +228,17 @@ impl Timeline {
 impl LocalTallies {
     /// Returns the earliest violation.
     pub fn find_first_violation(&self) -> Option<&Violation> {
-        [&self.guarantees, &self.shards, &self.reports, &self.receipts, &self.processes]
-            .into_iter()
-            .filter_map(|tally| tally.violations.first())
-            .min_by(|left, right| left.run_slot.total_cmp(&right.run_slot))
+        [
+            &self.guarantees,
+            &self.shards,
+            &self.reports,
+            &self.receipts,
+            &self.processes,
+            &self.followers,
+        ]
+        .into_iter()
+        .filter_map(|tally| tally.violations.first())
+        .min_by(|left, right| left.run_slot.total_cmp(&right.run_slot))
     }
 }
 
@@ -239,6 +249,7 @@ impl Add for LocalTallies {
         Self {
             guarantees: self.guarantees + other.guarantees,
             shards: self.shards + other.shards,
+            followers: self.followers + other.followers,
             reports: self.reports + other.reports,
             receipts: self.receipts + other.receipts,
             processes: self.processes + other.processes,

@@ -43,6 +43,10 @@ pub fn check_invariants(run: &MergedRun) -> Vec<Check> {
         checks.push(tickets::check_delivery(run));
     }
     checks.sort_by(|left, right| left.name.cmp(&right.name));
+    if run.scenario.followers > 0 {
+        let name = "all followers return each package in one order";
+        checks.push(Check::from_tally(name, tallies.followers));
+    }
     checks.push(Check::from_tally("no validator exited unexpectedly", tallies.processes));
     checks
 }

@@ -29,7 +29,7 @@ pub fn check_host(
     sent_guarantees: Vec<ReportGuarantee>,
     end_time: Timestamp,
 ) -> anyhow::Result<(LocalTallies, Vec<GuaranteeObservation>)> {
-    let mut tallies = LocalTallies::default();
+    let mut tallies = LocalTallies { followers: clients.followers.clone(), ..Default::default() };
     let reported = clients.packages.iter().flat_map(|record| &record.guarantees);
     let seen = reported.map(|guarantee| guarantee.guarantee().clone()).chain(sent_guarantees);
     let mut verifier = GuaranteeVerifier::default();

@@ -244,6 +244,11 @@ impl Cluster {
         &self.shared.layout
     }
 
+    /// Returns the binary that runs the validators.
+    pub(crate) fn executable(&self) -> &Path {
+        &self.shared.executable
+    }
+
     /// Returns the stand-ins, if the run is a sample.
     pub fn stand_ins(&self) -> Option<&Arc<StandIns>> {
         self.stand_ins.as_ref()

@@ -51,7 +51,8 @@ pub struct Scenario {
     pub reads: Vec<Reads>,
     #[serde(default)]
     pub expect: Vec<Expectation>,
-    /// The followers of the final order on each host, each of one core.
+    /// The followers of the final order on each host, each of one core. They have no link profile.
+    /// The run fails unless each returns all packages of its core, in one order.
     #[serde(default)]
     pub followers: usize,
     /// The file's `slot_ms`, if it is overridden.

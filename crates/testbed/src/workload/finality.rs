@@ -1,4 +1,4 @@
-//! Followers of the final order: one that measures `final_p99_ms`, and the scenario's `followers`.
+//! The follower of the final order that measures `final_p99_ms`.
 
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
@@ -41,8 +41,7 @@ impl FinalityLog {
 
     /// Waits until the follower has seen those of `packages` that have a receipt, or should have.
     pub async fn wait_for_packages(&self, context: &Context, packages: &[PackageRecord]) {
-        let interval = context.layout.schedule.get_last_record().roster.get_block_interval();
-        let deadline = Instant::now() + interval * MAX_WAIT_BLOCKS;
+        let deadline = Instant::now() + get_follower_timeout(context);
         for package in packages.iter().filter(|package| package.outcome.receipt_hash.is_some()) {
             while self.find_time(package).is_none() && Instant::now() < deadline {
                 sleep(POLL_INTERVAL).await;
@@ -59,16 +58,7 @@ impl FinalityLog {
     }
 }
 
-/// Fetches each final package of one core, as the follower at `index`. They start during the first slot.
-pub(super) async fn follow_core(context: Arc<Context>, client: Client, index: usize) {
-    context.sleep_until(index as f64 / context.scenario.followers as f64).await;
-    let core = context.layout.rollups.get(index % context.layout.rollups.len().max(1));
-    let filter =
-        PackageFilter { cores: [core.map_or(0, |rollup| rollup.core)].into(), builder: None };
-    let cursor = LedgerCursor::new(client.network(), filter, 0);
-    let mut follower = client.follow_ledger(cursor).expect("the cursor is of this network");
-    while follower.next_package().await.is_ok() {
-        context.add_to_counter("followers.packages", 1);
-    }
-    context.add_to_counter("followers.failed", 1);
+/// Returns how long a follower may take to return a package after its receipt.
+pub(super) fn get_follower_timeout(context: &Context) -> Duration {
+    context.layout.schedule.get_last_record().roster.get_block_interval() * MAX_WAIT_BLOCKS
 }

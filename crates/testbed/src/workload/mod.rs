@@ -8,6 +8,7 @@ mod builder;
 mod chain;
 mod content;
 mod finality;
+mod followers;
 mod imports;
 mod plan;
 mod program;
@@ -26,7 +27,7 @@ use std::{
 };
 
 use coreguard_client::{Client, ClientConfig, LOOPBACK_MBIT};
-use coreguard_network::{bind_wildcard_socket, quinn::AsyncUdpSocket};
+use coreguard_network::quinn::AsyncUdpSocket;
 use coreguard_protocol::{Seed, Slot, VerifiedGuarantee};
 use coreguard_recovery::{Recovery, RecoveryConfig};
 use coreguard_runtime::SystemClock;
@@ -36,7 +37,8 @@ use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
 use self::{
     builder::Builder,
-    finality::FinalityLog,
+    finality::{FinalityLog, get_follower_timeout},
+    followers::FollowerProcess,
     imports::{Catalog, UnreadShare},
     plan::{PlannedRead, plan_packages, plan_reads},
     reader::{AvailablePackage, Reader},
@@ -44,6 +46,7 @@ use self::{
 };
 pub use self::{
     content::Content,
+    followers::run_followers,
     program::Calibration,
     reader::{ReadDigests, ReadRecord},
     trace::{PackageRecord, Rejection},
@@ -55,6 +58,7 @@ pub(crate) use self::{
 };
 use crate::{
     NotRunnable,
+    checker::Tally,
     cluster::{Cluster, Layout},
     scenario::{ImportPick, Load, Rollup, Scenario},
     stand_ins::StandIns,
@@ -78,6 +82,7 @@ pub struct Workload {
 pub struct ClientHistory {
     pub packages: Vec<PackageRecord>,
     pub reads: Vec<ReadRecord>,
+    pub followers: Tally,
     pub counters: BTreeMap<String, u64>,
 }
 
@@ -169,12 +174,10 @@ impl Workload {
             let log = finality_log.insert(Arc::new(FinalityLog::default()));
             context.spawn_background(log.clone().follow_ledger(create_reader_client()?));
         }
-        for index in 0..context.scenario.followers {
-            // The indices differ from those of the builders and readers.
-            let client =
-                context.create_client(bind_wildcard_socket(0)?, u32::MAX as usize - index)?;
-            context.spawn_background(finality::follow_core(context.clone(), client, index));
-        }
+        let followers = match context.scenario.followers {
+            0 => None,
+            _ => Some(FollowerProcess::spawn(cluster, &context).await?),
+        };
         // The host of a package's builder reads it, because only that host can derive its bytes.
         let reads: Vec<_> =
             reads.into_iter().filter(|read| layout.is_local_rollup(read.rollup)).collect();
@@ -197,6 +200,13 @@ impl Workload {
         if let Some(log) = &finality_log {
             log.wait_for_packages(&context, &get_records()).await;
         }
+        let followers = match followers {
+            Some(process) => {
+                let timeout = get_follower_timeout(&context);
+                process.check_packages(&context, &get_records(), timeout).await?
+            }
+            None => Tally::default(),
+        };
         context.ended.cancel();
         context.background_tasks.close();
         context.background_tasks.wait().await;
@@ -205,6 +215,7 @@ impl Workload {
         Ok(ClientHistory {
             packages,
             reads: reads.into_iter().flatten().collect(),
+            followers,
             counters: context.counters.lock().clone(),
         })
     }
