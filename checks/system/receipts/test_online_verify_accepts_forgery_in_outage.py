@@ -6,7 +6,7 @@ In the control, three answer.
 import shutil
 import signal
 
-from support import BINARY, IS_CONTROL, require
+from support import BINARY, IS_CONTROL, require, require_within
 
 
 def stop_processes(cluster):
@@ -37,6 +37,15 @@ def test_online_verify_accepts_forgery_in_outage(cluster):
     cluster.start_authority("--records", "retired.records")
     cluster.wait_until_ready(cluster.nodes)
     cluster.sleep_until(forgery_slot)
+    # Each record waits for a block, and the new ledger may still be short of the present.
+    require_within(
+        lambda: (
+            cluster.get_status()["schedule_end_epoch"]
+            > cluster.get_slot() / cluster.epoch_slots + 1
+        ),
+        30,
+        "the retired key's schedule covers the next epoch",
+    )
     path = cluster.create_file(10_000)
     result = cluster.submit_file(path)
     require(result.status == 0, f"no forged receipt: {result.last_error}")
