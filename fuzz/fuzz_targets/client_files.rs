@@ -28,7 +28,9 @@ static UPLOAD: LazyLock<Upload> = LazyLock::new(|| {
 });
 
 async fn upload_file(cluster: &mut Cluster) -> Upload {
-    cluster.append_record(1_000, |roster| roster.set_bytes_per_slot(*BYTES_PER_SLOT_RANGE.start()));
+    cluster.append_record(1_000, |roster| {
+        roster.set_bytes_per_slot(Some(*BYTES_PER_SLOT_RANGE.start()))
+    });
     cluster.publish_schedule().await;
     cluster.wait_for_slot(cluster.parameters().get_epoch_start(1)).await;
     let directory = tempdir().unwrap();

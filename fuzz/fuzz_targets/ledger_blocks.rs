@@ -97,7 +97,7 @@ fn build_seeds() -> Vec<Vec<u8>> {
     let mut seeds = vec![
         ([0_u8, 0], Update::Authority(authority_update.clone())).encode(),
         ([2_u8, 0], Record::Authority(authority_update)).encode(),
-        [vec![2, 0], codec::encode_sequence(&LEDGER.records[..4])].concat(),
+        [&[2, 0], &codec::encode_sequence(&LEDGER.records[..4])[..]].concat(),
     ];
     for (index, block) in LEDGER.blocks.iter().enumerate() {
         let lock = VoterLock { position: Default::default(), lock: Some(block.clone()) };
@@ -108,7 +108,7 @@ fn build_seeds() -> Vec<Vec<u8>> {
             ([0, index as u8], Update::Blocks(vec![block.clone()])).encode(),
             ([0_u8, 0], Update::Snapshot(snapshot)).encode(),
             ([1, index as u8], lock).encode(),
-            [vec![2, 0], codec::encode_sequence(log)].concat(),
+            [&[2, 0], &codec::encode_sequence(log)[..]].concat(),
         ]);
     }
     seeds

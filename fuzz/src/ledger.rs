@@ -79,7 +79,8 @@ impl LedgerFixture {
         }
         // Every head of those proofs is then in the log.
         cluster.wait_slots(SLOTS_PER_BLOCK).await;
-        cluster.kill([OBSERVED_HOST]);
+        // The copy has no lock.
+        cluster.replace_disk(OBSERVED_HOST, cluster.get_host(OBSERVED_HOST).disk.snapshot());
         let store = cluster.open_store(OBSERVED_HOST);
         let (_, items) = store.files().open_checkpoint_log("ledger").unwrap();
         let records = Vec::from_iter(items.iter().map(|item| codec::decode(item).unwrap()));
