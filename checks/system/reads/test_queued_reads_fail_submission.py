@@ -23,10 +23,11 @@ async def submit_beside_reads(cluster):
         package = coreguard.build_package(network, key, 0, os.urandom(FILE_SIZE))
         guarantee = (await client.submit_package(package)).guarantee
 
-        async def read_file():
-            await client.fetch_file(guarantee)
+        # Reads of one file would share a download, and so would not queue.
+        async def read_bundle():
+            await client.fetch_bundle(guarantee)
 
-        reads = [asyncio.create_task(read_file()) for _ in range(READ_COUNT)]
+        reads = [asyncio.create_task(read_bundle()) for _ in range(READ_COUNT)]
         await reads[0]
         start_time, error = time.monotonic(), None
         try:

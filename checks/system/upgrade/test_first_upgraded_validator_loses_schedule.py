@@ -1,6 +1,6 @@
-"""One validator of a network of e1ce96c is upgraded, and the others follow more than a horizon
+"""One validator of a network of 7ca1b54f is upgraded, and the others follow more than a horizon
 later. It must store the authority's new records meanwhile, so that receipts continue while the
-next validator restarts. In the control it is upgraded to 5c6e8ca.
+next validator restarts. In the control it only restarts.
 """
 
 import signal
@@ -10,19 +10,17 @@ from support.releases import upgrade_node
 
 
 def test_first_upgraded_validator_loses_schedule(cluster):
-    cluster.binary = get_release_binary("e1ce96c")
+    cluster.binary = get_release_binary("7ca1b54f")
     cluster.start(slot_ms=500, epoch_slots=10, rotation_slots=5, horizon_epochs=2)
     first_node, second_node = cluster.nodes[:2]
     if IS_CONTROL:
         first_node.stop(signal.SIGTERM)
-        cluster.binary = get_release_binary("5c6e8ca")
         first_node.start()
-        cluster.binary = get_release_binary("e1ce96c")
     else:
         upgrade_node(first_node)
     cluster.wait_until_ready([first_node])
     cluster.sleep_slots(90)
-    require(second_node.is_ready(), "a validator of e1ce96c is not ready")
+    require(second_node.is_ready(), "a validator of 7ca1b54f is not ready")
     readiness = send_http_request(first_node.port, "/ready")
     second_node.stop(signal.SIGTERM)
     result = cluster.submit_file(cluster.create_file(100), "--timeout-secs", 10)

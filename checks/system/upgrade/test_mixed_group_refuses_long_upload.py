@@ -13,7 +13,7 @@ PACKAGE_COUNT = 3
 FILE_LEN = 10_000_000
 
 
-@pytest.mark.parametrize("release", ["e1ce96c", "6912f48"])
+@pytest.mark.parametrize("release", ["e1ce96c", "5c6e8ca", "7ca1b54f"])
 def test_mixed_group_refuses_long_upload(cluster, release):
     cluster.binary = get_release_binary(release)
     # One rotation spans the run.

@@ -62,8 +62,15 @@ def test_restart_after_upgrade_blocks_successors(cluster, is_rollback):
     wait_until(lambda: not cluster.get_status()["incomplete_validators"], 45, 1)
     incomplete = cluster.get_status()["incomplete_validators"]
     print(f"incomplete_validators: {incomplete}")
-    listing = cluster.run_client("list", "--core", 0, timeout_secs=20)
-    packages = listing.fields["packages"] if listing.status == 0 else []
-    results = [each["is_certified"] for each in packages if each["package_hash"] == package_hash]
-    summary = f"incomplete_validators {incomplete}, is_certified {results} {listing.last_error}"
-    assert not incomplete and results == [True], f"with all six up: {summary}"
+    # The client of 5c6e8ca prints `false` while the ledger has listed a package and not yet certified it.
+    cluster.binary = BINARY
+
+    def list_verdicts():
+        packages = cluster.run_client("list", "--core", 0, timeout_secs=20).fields["packages"]
+        return [each["is_certified"] for each in packages if each["package_hash"] == package_hash]
+
+    deadline = time.monotonic() + 10
+    while (verdicts := list_verdicts()) == [None] and time.monotonic() < deadline:
+        time.sleep(0.2)
+    summary = f"incomplete_validators {incomplete}, is_certified {verdicts}"
+    assert not incomplete and verdicts == [True], f"with all six up: {summary}"
