@@ -1,6 +1,6 @@
 //! Proven events: by index, by anchor slot, and of one package.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::ops::Range;
 
 use coreguard_ledger::{
     CoreEvents, Entry, Event, EventKind, EventProof, Header, MAX_READ_ENTRIES, MAX_READ_EVENTS,
@@ -136,39 +136,12 @@ impl Client {
         anchor_slots: Range<Slot>,
     ) -> Result<Vec<ProvenSlots>, Error> {
         cores.iter().try_for_each(|&core| self.check_core(core))?;
-        let header = self.refresh_ledger_head().await?;
-        let mut found = BTreeMap::from_iter(
-            cores.iter().map(|&core| (core, (header, 0, BTreeMap::<Entry, Event>::new()))),
-        );
-        // No block lists an entry before its anchor slot.
-        let first = RangeStart::Slot(anchor_slots.start);
-        let mut starts = Vec::from_iter(found.keys().map(|&core| (core, first)));
-        while !starts.is_empty() {
-            let pages =
-                self.fetch_event_pages(Position::default(), &starts, anchor_slots.end).await?;
-            for ((core, start), page) in std::mem::take(&mut starts).into_iter().zip(pages) {
-                let indices = page.range.get_indices();
-                if start != first && start != RangeStart::Index(indices.start) {
-                    return Err(Error::LedgerUnavailable);
-                }
-                if !page.is_at_head() && !page.has_passed_slot(anchor_slots.end) {
-                    starts.push((core, RangeStart::Index(indices.end)));
-                }
-                let (header, closed_end, events) = found.get_mut(&core).expect("it was asked for");
-                (*header, *closed_end) = (page.header, page.summary.closed_end);
-                let selected = page.range.events.into_iter();
-                let selected =
-                    selected.filter(|event| anchor_slots.contains(&event.entry.anchor_slot));
-                events.extend(selected.map(|event| (event.entry, event)));
-            }
-        }
-        let create_slots = |&core: &CoreIndex| {
-            let (header, closed_end, events) = &found[&core];
-            let mut events = Vec::from_iter(events.values().copied());
-            events.sort_by_key(|event| (event.height, event.index));
-            ProvenSlots { core, header: *header, closed_end: *closed_end, events }
+        self.refresh_ledger_head().await?;
+        let end_slot = anchor_slots.end;
+        let fetch_pages = |starts: Vec<_>| async move {
+            self.fetch_event_pages(Position::default(), &starts, end_slot).await
         };
-        Ok(cores.iter().map(create_slots).collect())
+        self.ledger.scanner.scan_slots(self.parameters(), cores, anchor_slots, fetch_pages).await
     }
 
     /// Replaces each undecided one of `events` by the event that has decided its entry, if there is one.

@@ -20,7 +20,10 @@ use coreguard_runtime::{Pool, run_blocking};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use super::request::{CATCH_UP_WAIT, Failure};
+use super::{
+    request::{CATCH_UP_WAIT, Failure},
+    scan::Scanner,
+};
 use crate::{Client, Error, client::REQUEST_TIMEOUT};
 
 /// A head may be two block intervals and this much old before other validators are asked.
@@ -39,6 +42,7 @@ const CONFIRMATION_WAIT: Duration = Duration::from_millis(500);
 #[derive(Default)]
 pub(crate) struct LedgerCache {
     state: Mutex<CacheState>,
+    pub(super) scanner: Scanner,
     /// Held while the present roster is asked for its heads. It has the end of the last such poll.
     confirmation_time: tokio::sync::Mutex<Option<Instant>>,
     /// See [`Client::trust_last_known_roster`], whose clients share `unconfirmed`.

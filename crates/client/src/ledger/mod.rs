@@ -5,6 +5,7 @@
 //! | `head` | Decides which headers to trust, and keeps the latest |
 //! | `request` | Asks one validator after another until a reply verifies |
 //! | `events` | Ranges of events, the events of anchor slots, and the verdict on a package |
+//! | `scan` | Reads the events of anchor slots page by page, and resumes in a backlog |
 //! | `certification` | The wait for one entry's certification |
 //! | `follower`, `merge`, `cursor` | The final order |
 //! | `proof` | Finality proofs |
@@ -21,6 +22,7 @@ mod head;
 mod merge;
 mod proof;
 mod request;
+mod scan;
 
 pub(crate) use self::{archival::ProvenEvents, head::LedgerCache};
 pub use self::{
