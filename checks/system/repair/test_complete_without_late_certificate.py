@@ -7,7 +7,7 @@ their disks.
 
 import shutil
 
-from support import IS_CONTROL, require, wait_until
+from support import IS_CONTROL, require, require_within, wait_until
 from support.split_report import create_split_report
 
 
@@ -28,7 +28,9 @@ def test_complete_without_late_certificate(cluster):
         wait_until_complete()
     arguments = ["list", "--core", 0, "--from-slot", int(cluster.get_slot()) - 500]
     [package] = cluster.run_client(*arguments).fields["packages"]
-    cluster.run_client("receipt", "--package", package["package_hash"]).require_success()
+    # No validator assures a pending entry, which the ledger lists again after up to 16 blocks.
+    arguments = ["receipt", "--package", package["package_hash"]]
+    require_within(lambda: cluster.run_client(*arguments).status == 0, 25, "it has a receipt")
     first_slot = cluster.get_slot()
     while cluster.get_slot() < first_slot + 80:
         status = cluster.get_status()
