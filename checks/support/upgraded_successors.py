@@ -18,7 +18,8 @@ def check_upgrade(
     """
     cluster.binary = get_release_binary(release)
     cluster.start(slot_ms=500, epoch_slots=10, rotation_slots=5, horizon_epochs=4)
-    package_hash = cluster.submit_file(cluster.create_file(10_000)).fields["package_hash"]
+    package = cluster.submit_file(cluster.create_file(10_000)).fields
+    package_hash = package["package_hash"]
     predecessors, successors = cluster.nodes[:3], [cluster.create_node() for _ in range(3)]
     cluster.sleep_until(30)
     cluster.nodes[:3] = successors
@@ -74,7 +75,13 @@ def check_upgrade(
         packages = listing.fields["packages"]
         return [each["is_certified"] for each in packages if each["package_hash"] == package_hash]
 
-    # The ledger needs a few blocks to certify the package and to close its slot.
-    wait_until(lambda: list_verdicts() in ([True], [False], []), 15)
-    summary = f"incomplete_validators {incomplete}, is_certified {(verdicts := list_verdicts())}"
-    assert not incomplete and verdicts == [True], f"with all six up: {summary}"
+    # The verdict is unknown while the ledger has listed the package and not yet certified it.
+    def is_slot_closed():
+        assert list_verdicts() not in ([False], []), "a certified package is denied"
+        return (cluster.get_status()["first_open_slot"] or 0) > package["anchor_slot"]
+
+    is_closed = wait_until(is_slot_closed, 20)
+    wait_until(lambda: list_verdicts() != [None], 20)
+    verdicts = list_verdicts()
+    summary = f"incomplete_validators {incomplete}, {is_closed=}, is_certified {verdicts}"
+    assert not incomplete and is_closed and verdicts == [True], f"with all six up: {summary}"
