@@ -59,3 +59,13 @@ The first child of a parent in the final order wins. An importer can precede its
 ## Changed tests
 
 - `follower_skips_false_reports_of_the_next_height_and_of_a_far_one` read the follower's old cursor type to start the sequencer after both false reports. It now starts it 40 slots after their receipts. The follower takes the final order, in which they precede the first block anyway.
+
+## Followers on 256 machines
+In the fourth run of `target-cadence`, validators had each block 4.4 to 4.5 s after the due time at the p99, but followers of all 341 cores after 8.2 s, and 12.1 s with 200 down. The median follower added 0.25 s.
+
+| Cause | Evidence | Change | Result |
+|---|---|---|---|
+| A long poll at a dead validator ended only by its timeout. | At the crash, followers lost 6.5 to 7.6 s. | Half an interval after a head is due, the follower asks the same validator for its head, and leaves if nothing is acknowledged within two round trips and 250 ms. | 7.04 s to 1.97 s, in virtual time |
+| A follower that was behind continued only the core whose page had run out. | Four followers were 8 to 33 s behind until the end of the run. | Each read continues every core whose page was full, up to 64 queued events. | 3 reads in place of 201, for 30 blocks of 100 cores |
+
+The probe uses the existing connection, and is not sent to a validator that was chosen less than one long poll ago. So a late block still causes no handshake, and an overload at most one move per long poll. A standby connection would be faster, but doubles each follower's share of the connection limits.

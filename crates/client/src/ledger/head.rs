@@ -217,7 +217,13 @@ impl Client {
             let present = self.fetch_present_epoch().await.map_err(|_| Failure::Silent)?;
             let min_position = get_next_position(after).max(self.ledger.get_position());
             let peer = self.ledger.get_preferred_peer().ok_or(Failure::Silent)?;
-            let result = self.request_trusted(&present, &peer, (min_position, wait), query).await;
+            let result = tokio::select! {
+                biased;
+                result = self.request_trusted(&present, &peer, (min_position, wait), query) => result,
+                () = self.wait_until_silent(&present, &peer), if !self.ledger.is_preferred_peer_new(wait) => {
+                    Err(Failure::Silent)
+                }
+            };
             match result {
                 Ok((header, _)) if self.is_head_recent(&header) => {}
                 Ok(_) if self.ledger.is_preferred_peer_new(wait) => {}

@@ -7,6 +7,10 @@ use coreguard_protocol::{CoreIndex, Slot};
 
 use super::cursor::Tree;
 
+/// Any read continues each core whose last page was full, unless it has this many events queued. The
+/// cores of a follower that is behind would otherwise run out one by one, and each need a round trip.
+const MAX_PREFETCHED_EVENT_COUNT: usize = 64;
+
 /// An event, and what a cursor keeps once it has passed it.
 #[derive(Clone, Copy)]
 pub(super) struct Step {
@@ -22,6 +26,14 @@ struct CoreQueue {
     end: Option<Tree>,
     /// A head that has no event after `end`.
     complete_at: Option<Position>,
+}
+
+impl CoreQueue {
+    /// Returns whether the core may have an unfetched event before `first`, or at all without it.
+    fn is_lagging(&self, first: Option<Event>) -> bool {
+        let height = first.map_or(0, |event| event.height);
+        self.steps.is_empty() && self.complete_at.is_none_or(|head| head.height < height)
+    }
 }
 
 /// How a page relates to the events before it.
@@ -54,21 +66,10 @@ impl EventMerger {
         events.min_by_key(|event| (event.height, event.index))
     }
 
-    /// Iterates over the cores that may have an unfetched event before `first`, or at all without it.
-    fn iterate_lagging(
-        &self,
-        first: Option<Event>,
-    ) -> impl Iterator<Item = (&CoreIndex, &CoreQueue)> {
-        let height = first.map_or(0, |event| event.height);
-        self.0.iter().filter(move |(_, queue)| {
-            queue.steps.is_empty() && queue.complete_at.is_none_or(|head| head.height < height)
-        })
-    }
-
     /// Removes the next event of the final order, if it is known.
     pub fn pop_step(&mut self) -> Option<Step> {
         let first = self.find_first_event()?;
-        if self.iterate_lagging(Some(first)).next().is_some() {
+        if self.0.values().any(|queue| queue.is_lagging(Some(first))) {
             return None;
         }
         self.0.get_mut(&first.entry.core)?.steps.pop_front()
@@ -81,9 +82,13 @@ impl EventMerger {
             let start = queue.end.map(|tree| RangeStart::Index(tree.event_count));
             (core, start.unwrap_or(RangeStart::Slot(first_slot)))
         };
-        let lagging = Vec::from_iter(self.iterate_lagging(self.find_first_event()).map(get_start));
-        if !lagging.is_empty() {
-            return (lagging, None);
+        let first = self.find_first_event();
+        if self.0.values().any(|queue| queue.is_lagging(first)) {
+            let is_needed = |(_, queue): &(&CoreIndex, &CoreQueue)| {
+                queue.is_lagging(first)
+                    || queue.complete_at.is_none() && queue.steps.len() < MAX_PREFETCHED_EVENT_COUNT
+            };
+            return (self.0.iter().filter(is_needed).map(get_start).collect(), None);
         }
         let heads = self.0.values().filter_map(|queue| queue.complete_at);
         (self.0.iter().map(get_start).collect(), heads.min())
@@ -163,5 +168,38 @@ mod tests {
             actual.extend(std::iter::from_fn(|| merger.pop_step()).map(|step| step.event));
         }
         assert_eq!(actual, expected[..actual.len()]);
+    }
+
+    /// Each core has two events in each block, and a page has 21, as in a read of 48 cores.
+    #[test]
+    fn backlog_of_many_cores_takes_one_read_per_page() {
+        let (core_count, page_len) = (100, 21);
+        let mut trees = EventTrees::new(core_count);
+        let mut histories = Vec::from_iter((0..core_count).map(|core| trees.get_end_range(core)));
+        for height in 1..=30 {
+            let events = Vec::from_iter((0..2 * core_count).map(|index| {
+                let entry = Entry { core: index / 2, ..Entry::default() };
+                let (kind, index) = (EventKind::Certified, index.into());
+                Event { kind, entry, height, index, time_ms: 0, closed_end: 0 }
+            }));
+            trees.advance(Header { height, ..Header::default() }, &events);
+            events
+                .iter()
+                .for_each(|&event| histories[usize::from(event.entry.core)].events.push(event));
+        }
+        let mut merger = EventMerger::new((0..core_count).map(|core| (core, None)));
+        let (mut read_count, mut event_count) = (0, 0);
+        while let (starts, None) = merger.plan_read(0) {
+            for (core, start) in starts {
+                let (summary, header) = (trees.get_summary(core), trees.header);
+                let start = if let RangeStart::Index(index) = start { index } else { 0 };
+                let range = histories[usize::from(core)]
+                    .slice(start..summary.event_count.min(start + page_len));
+                merger.add_page(core, &CoreEvents { header, summary, range });
+            }
+            read_count += 1;
+            event_count += std::iter::from_fn(|| merger.pop_step()).count();
+        }
+        assert_eq!((read_count, event_count), (3, 6_000));
     }
 }

@@ -13,7 +13,7 @@ use coreguard_protocol::{
 };
 use coreguard_request::{Method, call, format::Encoded};
 use futures::{StreamExt, stream::FuturesUnordered};
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::{Client, Error, RequestError, client::REQUEST_TIMEOUT};
 
@@ -24,6 +24,8 @@ const HEDGE_DELAY: Duration = Duration::from_millis(500);
 /// cause once in 43 million reads.
 const MAX_REFUSAL_COUNT: usize = 16;
 const READ_TIMEOUT: Duration = Duration::from_secs(15);
+/// Added to two round trips, for a validator to acknowledge a request. A stalled machine needs it.
+const PROBE_MARGIN: Duration = Duration::from_millis(250);
 /// A validator may get the client's head this much later than the one that has supplied it.
 pub(super) const CATCH_UP_WAIT: Duration = Duration::from_millis(400);
 
@@ -60,6 +62,25 @@ impl Client {
                 Err(Failure::Refused)
             }
             _ => Err(Failure::Silent),
+        }
+    }
+
+    /// Returns once `peer`, which serves a long poll, has ignored a request. The first one is sent half
+    /// a block interval after the next head is due. It uses the same connection, so a late block causes
+    /// no handshake.
+    pub(super) async fn wait_until_silent(&self, present: &Epoch, peer: &PeerDetails) {
+        let mut delay = present.roster().get_block_interval() * 3 / 2;
+        loop {
+            sleep(delay).await;
+            let (start, get_state) = (Instant::now(), || self.endpoint.get_peer_state(&peer.id));
+            let probe_timeout = 2 * get_state().rtt.unwrap_or(REQUEST_TIMEOUT) + PROBE_MARGIN;
+            let probe = self.request_reply(peer, Default::default(), &ReadQuery::Head);
+            let is_answered = matches!(timeout(probe_timeout, probe).await, Ok(Ok(_)));
+            // An acknowledgement suffices, because the reply may wait behind a long one.
+            if !is_answered && get_state().answered_at < Some(start) {
+                return;
+            }
+            delay *= 2;
         }
     }
 

@@ -2,14 +2,20 @@
 
 #![allow(clippy::unwrap_used, reason = "a panic fails the test")]
 
-use std::time::Duration;
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU16, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use coreguard_client::{Client, Error, LedgerCursor, LedgerFollower, PackageFilter};
 use coreguard_ledger::{FinalityProof, Header};
 use coreguard_protocol::{
     ChainView, Schedule, Slot, WorkPackageHash, codec::Encode, messages::kind,
 };
-use coreguard_simulation::{Cluster, ClusterConfig};
+use coreguard_simulation::{Cluster, ClusterConfig, HostIndex};
 use futures::future::join;
 use tokio::time::{Instant, timeout};
 
@@ -97,6 +103,43 @@ fn follower_has_one_connection_and_each_package_within_three_blocks() {
             assert!(receipt_time.elapsed() < Duration::from_secs(3));
         }
         assert_eq!(client.endpoint().get_stats().dial_count, 3 + 1);
+    });
+}
+
+#[test]
+fn follower_leaves_a_killed_validator_within_three_blocks() {
+    check_follower_failover(|cluster, host| cluster.kill([host]));
+}
+
+#[test]
+fn follower_leaves_an_isolated_validator_within_three_blocks() {
+    check_follower_failover(|cluster, host| cluster.isolate(&[host]));
+}
+
+/// Calls `inject_fault` for the host that serves a follower, before a package is final.
+fn check_follower_failover(inject_fault: impl FnOnce(&mut Cluster, HostIndex)) {
+    run_with(create_config(9), async |cluster| {
+        let client = create_synced_client(cluster).await;
+        let mut follower = client.follow_ledger(create_cursor(cluster, 0)).unwrap();
+        let polled_host = Arc::new(AtomicU16::new(0));
+        for host in cluster.list_hosts() {
+            let (polled_host, client_id) = (polled_host.clone(), client.endpoint().local_id());
+            cluster.get_host(host).behavior.lock().rewrite =
+                Some(Box::new(move |context, message| {
+                    if (context.kind, context.peer) == (kind::LEDGER, client_id) {
+                        polled_host.store(host, Relaxed);
+                    }
+                    Some(message)
+                }));
+        }
+        let submit = async {
+            cluster.wait_slots(3).await;
+            certify_small(cluster, 1).await;
+            inject_fault(cluster, polled_host.load(Relaxed));
+            Instant::now()
+        };
+        let (fault_time, _) = join(submit, read_packages(&mut follower, 1)).await;
+        assert!(fault_time.elapsed() < Duration::from_secs(3), "{:?}", fault_time.elapsed());
     });
 }
 
