@@ -111,3 +111,16 @@ On 256 busy machines, ten rollups had over half of the late blocks, and most of 
 A probe's timeout now moves a chain only if another group has answered every probe promptly, from before that probe's start until after it. A missing second signature needs the same evidence. A real outage is found no later, because the fallback cores are probed every 400 ms and the timeout is 750.
 
 **Wrong guess:** that one prompt answer within the failed probe's time is enough. A probe that starts as the stall ends overtakes the earlier ones, and `builder_whose_own_link_stalls_blames_no_group` then sent 68 packages for 52 blocks.
+
+## One chain through each interface
+`python/benchmark_chain.py` sends the same 30 blocks of 700 KB, one every 500 ms, through the Rust library, Python and JSON-RPC. Each imports its parent, and the builder computes every report. These are three runs on a devnet of 24 validators without link delays, in a development build, on one host at a load average of 80 to 105. Cells are ms from the due time to the checked receipt.
+
+| Interface | Median | Maximum |
+|---|---|---|
+| Rust | 18, 16, 17 | 35, 24, 20 |
+| Python | 18, 18, 18 | 29, 25, 25 |
+| JSON-RPC | 30, 29, 32 | 58, 36, 39 |
+
+JSON-RPC adds Base64, a hop through a validator, and a fetch of the parent's segment for the check, which a `ChainSubmitter` takes from its own computation. Across regions that hop and that fetch cost round trips, which this rig does not show. It also has no fallback core.
+
+**The first attempt failed:** a package that Python had signed could not go through JSON-RPC, which takes each extrinsic separately, while Python kept only their concatenation. `Package.split_extrinsics` closes that gap.

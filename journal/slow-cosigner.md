@@ -28,8 +28,11 @@ On 256 machines the rule made 29% of the pushes duplicates. The run before it sh
 | Longest wait, ms | Share of packages | From the guarantee to the receipt: p50, p90 | With a starved cosigner | Late |
 |---|---|---|---|---|
 | Below 100 | 60% | 204, 249 | 2% | 3 |
-| 100 to 200 | 32% | 211, 265 | 4% | 1 |
-| 200 to 400 | 7% | 222, 272 | 13% | 21 |
+| 100 to 150 | 22% | 209, 266 | 4% | 1 |
+| 150 to 200 | 10% | 216, 262 | 4% | 0 |
+| 200 to 250 | 3.9% | 220, 271 | 10% | 3 |
+| 250 to 300 | 1.7% | 227, 269 | 10% | 6 |
+| 300 to 400 | 1.7% | 220, 278 | 21% | 12 |
 | Above 400 | 0.9% | 302, 622 | 77% | 59 |
 
-**Wrong guess:** that a healthy cosigner is at most 40 ms late. Uploads and refines of 900 KB differ by more, and one such package counted for six. The margin is now 200 ms beyond the round trip, which by this table covers about 3% of the packages. `slightly_late_cosigner_causes_no_duplicate_push` counts 22 pushes, and 34 with the old margin.
+**Wrong guess:** that a healthy cosigner is at most 40 ms late. Uploads and refines of 900 KB differ by more, and one such package counted for six. The margin is now 200 ms beyond the round trip, which by this table covers about 3% of the packages. `slightly_late_cosigner_causes_no_duplicate_push` counts 22 pushes, and 34 with the old margin. In the next run on 256 machines, 6% of the pushes were duplicates.

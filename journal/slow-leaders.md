@@ -5,7 +5,7 @@
 
 | Cause | Evidence |
 |---|---|
-| A starved leader | The rounds of a block took 0.4 to 0.7 s, but 1.4 to 2.1 s for about one leader in 25. Such a leader also proposed up to 1 s late. |
+| A starved leader | The rounds of a block mostly took 0.4 to 1.1 s, but 1.4 to 2.1 s for about one leader in 30. Such a leader also proposed up to 1 s late. |
 | A leader that never proposes | One block took 3.5 s: the timeout of 2 s, the round change, 0.5 s for the contributions, and the rounds. |
 
 A leader that is known to be dead costs only 0.2 s, because the round change overlaps the wait for the due time.
@@ -24,6 +24,8 @@ Virtual time, with a round trip of 100 ms and blocks of 1 s (`slow_leaders.rs`).
 | [The pacer catches up](short-bursts.md#a-sender-that-wakes-up-late) after a late wake-up. | A proposal of 4.5 MB | 13 wake-ups | 4, computed |
 
 The simulation charges a stream only for its datagrams and polls, so it understates the gain of calls. The timeout follows the interval because a host that runs 1,023 validators, with blocks of 6 s, is slow for every leader, and a round change would only add load.
+
+On 256 machines with all four changes, which were busier than before, the longest interval was 2.3 s in place of 3.5. Validators had the block 4.4 s after the due time at the p99, and 4.5 s with 200 down. [Followers](final-order.md#followers-on-256-machines) were later. No run separates the changes.
 
 ## Not built
 | Option | Why |
