@@ -20,6 +20,7 @@ use coreguard_protocol::{
     messages::{GuaranteeKey, MAX_RECORD_LIST_LEN},
 };
 use coreguard_runtime::{format_unreadable_path, mask_secrets, read_limited, read_limited_text};
+use futures::future::{Either, select};
 
 /// The path that means standard input or standard output.
 pub const STANDARD_STREAM: &str = "-";
@@ -176,22 +177,38 @@ impl PackageArgs {
         client: &Client,
         is_file: bool,
     ) -> Result<(VerifiedGuarantee, bool)> {
-        let error = match self.find_guarantee(client, is_file).await {
-            Ok(guarantee) => return Ok((guarantee, false)),
-            Err(error) => error,
+        let from_network = Box::pin(self.find_guarantee(client, is_file));
+        let Some(key) = self.key.to_key().filter(|_| client.has_archive()) else {
+            return Ok((from_network.await?, false));
         };
-        let is_ambiguous =
-            matches!(error.downcast_ref(), Some(Error::AmbiguousFile { .. } | Error::Disputed(_)));
-        let Some(key) = self.key.to_key().filter(|_| client.has_archive() && !is_ambiguous) else {
+        let from_archive = Box::pin(async {
+            ensure!(
+                !is_file || self.key.segments_root.is_none(),
+                "in an archive, a segments root does not identify one file, so pass --package, \
+                 --report or --receipt"
+            );
+            Ok(client.find_archived_guarantee(key).await?)
+        });
+        let is_expired = |guarantee: &VerifiedGuarantee| {
+            (client.get_ledger_head())
+                .is_some_and(|head| guarantee.anchor_slot() < head.retained_start)
+        };
+        let (error, archived) = match select(from_network, from_archive).await {
+            Either::Left((Ok(guarantee), _)) => return Ok((guarantee, false)),
+            Either::Left((Err(error), from_archive)) => (error, from_archive.await),
+            // The validators take a second to deny a key.
+            Either::Right((Ok(guarantee), _)) if is_expired(&guarantee) => {
+                return Ok((guarantee, true));
+            }
+            Either::Right((archived, from_network)) => match from_network.await {
+                Ok(guarantee) => return Ok((guarantee, false)),
+                Err(error) => (error, archived),
+            },
+        };
+        if let Some(Error::AmbiguousFile { .. } | Error::Disputed(_)) = error.downcast_ref() {
             return Err(error);
-        };
-        ensure!(
-            !is_file || self.key.segments_root.is_none(),
-            "{error}; in an archive, a segments root does not identify one file, so pass --package, \
-             --report or --receipt"
-        );
-        let guarantee = client.find_archived_guarantee(key).await;
-        Ok((guarantee.map_err(|archive_error| anyhow!("{error}; {archive_error}"))?, true))
+        }
+        Ok((archived.map_err(|archive_error| anyhow!("{error}; {archive_error}"))?, true))
     }
 }
 

@@ -13,7 +13,7 @@ use coreguard_protocol::{
     CoreIndex, EpochIndex, GuaranteeError, Slot, VerifiedGuarantee, messages::GuaranteeKey,
 };
 use coreguard_runtime::{Pool, run_blocking};
-use futures::{StreamExt, stream};
+use futures::{StreamExt, future::join_all, stream};
 
 use super::{
     ArchiveError, ignore_fault,
@@ -147,31 +147,37 @@ impl Client {
         range: &EventRange,
         mut trusted: EventRange,
     ) -> Result<(), Error> {
-        let index = range.get_indices().end - 1;
-        while let Some(end) = trusted.find_peak_end(index).filter(|&end| end > index + 1) {
-            trusted = self.read_peak_end((core, end - 1), &trusted).await?;
+        let (archive, index) = (self.get_archive()?, range.get_indices().end - 1);
+        let links =
+            Vec::from_iter(trusted.iterate_link_indices(index).filter(|&link| link > index));
+        let loads = links.iter().map(|&link| archive.load_event(self.parameters(), (core, link)));
+        for (&link, loaded) in links.iter().zip(join_all(Vec::from_iter(loads)).await) {
+            let loaded = loaded.map(|(_, range)| range);
+            trusted = self.verify_link((core, link), loaded, &trusted).await?;
         }
-        let path = self.get_archive()?.get_event_path((core, index));
+        let path = archive.get_event_path((core, index));
         Ok(range.verify_peak_end(&trusted).map_err(|InvalidProof| ArchiveError::Damaged(path))?)
     }
 
-    /// Returns the event at `location`, which ends a complete subtree before `trusted`.
-    async fn read_peak_end(
+    /// Returns the event at `location`, which ends a complete subtree before `trusted`. If `loaded` is
+    /// not that event, it tries the copy in the next record, and then the validators.
+    async fn verify_link(
         &self,
         location @ (core, index): Location,
+        loaded: Result<EventRange, ArchiveError>,
         trusted: &EventRange,
     ) -> Result<EventRange, Error> {
         let archive = self.get_archive()?;
         let is_valid = |range: &EventRange| {
             range.get_indices().eq([index]) && range.verify_peak_end(trusted).is_ok()
         };
-        let error = match archive.load_event(self.parameters(), location).await {
-            Ok((_, range)) if is_valid(&range) => return Ok(range),
+        let error = match loaded {
+            Ok(range) if is_valid(&range) => return Ok(range),
             Ok(_) => ArchiveError::Damaged(archive.get_event_path(location)),
             Err(error) => error,
         };
-        let next = ignore_fault(archive.load_event(self.parameters(), (core, index + 1)).await)?;
-        if let Some(copy) = next.and_then(|(record, _)| record.previous).filter(is_valid) {
+        let next = ignore_fault(archive.load_record((core, index + 1)).await)?;
+        if let Some(copy) = next.and_then(|record| record.previous).filter(is_valid) {
             return Ok(copy);
         }
         let stored = self.fetch_stored_events(core, index..index + 1).await?.range;

@@ -1,5 +1,7 @@
 //! Proofs of events, relative to a header that the verifier trusts.
 
+use std::iter;
+
 use coreguard_protocol::{
     CoreIndex, Hash,
     codec::{Decode, Encode},
@@ -110,16 +112,20 @@ impl EventRange {
         self.start.compute_root()
     }
 
-    /// Returns the end of the largest complete subtree before the first event that has `index`.
-    pub fn find_peak_end(&self, index: u64) -> Option<u64> {
-        iterate_subtrees(0..self.start.leaf_count).map(|peak| peak.end).find(|&end| index < end)
+    /// Iterates over the events that lead from this range to the earlier event at `index`, which is last.
+    /// Each ends the largest complete subtree that has `index` and precedes the event before it.
+    pub fn iterate_link_indices(&self, index: u64) -> impl Iterator<Item = u64> + use<> {
+        let find_next = move |&leaf_count: &u64| {
+            iterate_subtrees(0..leaf_count).map(|peak| peak.end - 1).find(|&last| index <= last)
+        };
+        iter::successors(find_next(&self.start.leaf_count), find_next)
     }
 
-    /// Checks that the range ends at a [`Self::find_peak_end`] of the trusted range `later`, and is of
-    /// its tree. A few such steps lead from any trusted range to any earlier event.
+    /// Checks that the range is of the tree of the trusted range `later`, and that its last event ends
+    /// one of the largest complete subtrees before that.
     pub fn verify_peak_end(&self, later: &Self) -> Result<(), InvalidProof> {
         let end = self.verify_bounds(later.start.leaf_count)?;
-        let is_valid = end.checked_sub(1).and_then(|last| later.find_peak_end(last)) == Some(end)
+        let is_valid = iterate_subtrees(0..later.start.leaf_count).any(|peak| peak.end == end)
             && later.start.peaks.starts_with(&self.compute_frontier(end).peaks);
         is_valid.then_some(()).ok_or(InvalidProof)
     }

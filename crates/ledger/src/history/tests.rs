@@ -179,8 +179,8 @@ fn peak_ends_lead_to_every_earlier_event_and_to_no_changed_one() {
     let count = history.get_event_count();
     for index in 0..count {
         let mut trusted = history.read_range(count..count).unwrap();
-        while let Some(end) = trusted.find_peak_end(index) {
-            let range = history.read_range(end - 1..end).unwrap();
+        for link in trusted.iterate_link_indices(index) {
+            let range = history.read_range(link..link + 1).unwrap();
             assert_eq!(range.verify_peak_end(&trusted), Ok(()));
             assert!(
                 iterate_mutations(&range).all(|range| range.verify_peak_end(&trusted).is_err())
