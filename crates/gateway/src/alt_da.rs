@@ -17,7 +17,7 @@ use hyper::{
 use crate::{
     Failure, Gateway,
     commitment::Commitment,
-    reader::{StrictTime, find_entry, parse_commitment},
+    reader::{StrictTime, fetch_proof, parse_commitment},
 };
 
 const INCLUSION_PARAMETER: &str = "l1_inclusion_block_number";
@@ -132,7 +132,6 @@ impl Gateway {
             ));
         };
         let _permit = self.gets.acquire_permit(0)?;
-        let entry = find_entry(&self.client, commitment, None).await?;
-        Ok(self.client.wait_for_evm_proof(entry).await.map_err(Failure::from_outage)?.1)
+        fetch_proof(&self.client, commitment).await
     }
 }

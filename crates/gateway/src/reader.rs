@@ -80,6 +80,35 @@ pub async fn fetch_input(
             return input.ok_or_else(|| Failure::new(StatusCode::NOT_FOUND, message));
         }
     };
+    let (reader, unconfirmed) = select_reader(client).await?;
+    let input = fetch_certified_input(&reader, commitment, range, strict_time).await;
+    input.map_err(|failure| unconfirmed.unwrap_or(failure))
+}
+
+/// Returns the proof of the package of `commitment` that the EVM verifier takes.
+pub async fn fetch_proof(
+    client: &Client,
+    commitment: CertifiedCommitment,
+) -> Result<Vec<u8>, Failure> {
+    let (reader, unconfirmed) = select_reader(client).await?;
+    let entry = find_entry(&reader, commitment, None).await;
+    let entry = entry.map_err(|failure| unconfirmed.unwrap_or(failure))?;
+    Ok(reader.wait_for_evm_proof(entry).await.map_err(Failure::from_outage)?.1)
+}
+
+/// Validators that may have been replaced can supply an input, but no verdict against it.
+async fn select_reader(client: &Client) -> Result<(Client, Option<Failure>), Failure> {
+    let (reader, unconfirmed) =
+        client.select_certification_reader().await.map_err(Failure::from_outage)?;
+    Ok((reader, unconfirmed.map(Failure::from_outage)))
+}
+
+async fn fetch_certified_input(
+    client: &Client,
+    commitment: CertifiedCommitment,
+    range: Range<usize>,
+    strict_time: StrictTime,
+) -> Result<Bytes, Failure> {
     let entry = find_entry(client, commitment, strict_time).await?;
     let convert_error = |error| match is_expired(client, entry) {
         true if client.has_archive() => describe_archive_error(error),
@@ -119,7 +148,7 @@ async fn fetch_guarantee(
 }
 
 /// Returns the certified entry that `commitment` names. Without an archive, it must be retained.
-pub async fn find_entry(
+async fn find_entry(
     client: &Client,
     commitment: CertifiedCommitment,
     strict_time: StrictTime,

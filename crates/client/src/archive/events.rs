@@ -38,7 +38,8 @@ impl Client {
         let (core, index) = locations[0];
         let describe_damage = || ArchiveError::Damaged(archive.get_key_path(key));
         self.check_core(core).map_err(|_| describe_damage())?;
-        let page = self.fetch_events(core, index..index.saturating_add(1)).await?;
+        let (reader, _) = self.select_certification_reader().await?;
+        let page = reader.fetch_events(core, index..index.saturating_add(1)).await?;
         let event = page.range.events.first().filter(|event| event.kind == EventKind::Certified);
         let guarantee =
             self.read_archived_guarantee(index, event.ok_or_else(describe_damage)?.entry).await?;

@@ -44,11 +44,15 @@ struct Batch {
 
 /// Copies one core's certified packages and their proofs to an [`ArchiveStore`].
 pub struct ArchiveWriter {
+    base_client: Client,
+    /// The same client, or its [reader](Client::select_certification_reader) for the present call.
     client: Client,
     core: CoreIndex,
     progress: ArchiveProgress,
     saved_progress: Option<ArchiveProgress>,
     saved_keys_hash: Option<Hash>,
+    /// Whether it may replace the records of complete events, which needs confirmed validators.
+    is_verifying: bool,
     budget: ByteBudget,
     copied_count: u64,
     lost_count: u64,
@@ -78,15 +82,18 @@ impl ArchiveWriter {
         let mut progress =
             saved_progress.clone().unwrap_or(ArchiveProgress { selection, ..Default::default() });
         if saved_progress.is_none() {
-            let index = find_start(&client, core, selection.first_slot).await?;
+            let (reader, _) = client.select_certification_reader().await?;
+            let index = find_start(&reader, core, selection.first_slot).await?;
             progress.indices = index..index;
         }
         Ok(Self {
+            base_client: client.clone(),
             client,
             core,
             progress,
             saved_progress,
             saved_keys_hash: None,
+            is_verifying: false,
             budget: ByteBudget::new(MAX_ACTIVE_LEN),
             copied_count: 0,
             lost_count: 0,
@@ -115,6 +122,7 @@ impl ArchiveWriter {
 
     /// Makes every passed event pending, so that its objects are verified, and copied again if needed.
     pub fn schedule_verification(&mut self) {
+        self.is_verifying = true;
         self.progress.lost.clear();
         if !self.progress.indices.is_empty() {
             self.progress.pending.insert(self.progress.indices.clone());
@@ -125,6 +133,10 @@ impl ArchiveWriter {
     /// unavailable package becomes pending, and an expired one is logged and becomes lost. After an
     /// error or a cancellation, the next call continues.
     pub async fn copy_to_head(&mut self) -> Result<(), Error> {
+        self.client = match self.base_client.select_certification_reader().await? {
+            (_, Some(unconfirmed)) if self.is_verifying => return Err(unconfirmed),
+            (reader, _) => reader,
+        };
         self.client.fetch_ledger_head().await?;
         let head = self.client.fetch_stored_events(self.core, u64::MAX..u64::MAX).await?;
         let (start, end) = (self.progress.indices.end, head.summary.event_count);
@@ -140,6 +152,7 @@ impl ArchiveWriter {
                 indices.start = batch_end;
             }
         }
+        self.is_verifying = false;
         self.save_progress().await
     }
 

@@ -17,6 +17,11 @@ impl Client {
         &self,
         entry: Entry,
     ) -> Result<(FinalityProof, Vec<u8>), Error> {
+        let (reader, unconfirmed) = self.select_certification_reader().await?;
+        reader.wait_for_bls_proof(entry).await.map_err(|error| unconfirmed.unwrap_or(error))
+    }
+
+    async fn wait_for_bls_proof(&self, entry: Entry) -> Result<(FinalityProof, Vec<u8>), Error> {
         loop {
             let proof = self.wait_for_entry_proof(entry).await?;
             let head = &proof.certification.head;

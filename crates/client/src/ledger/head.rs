@@ -67,6 +67,8 @@ struct CacheState {
     sample_time: Option<Instant>,
     /// The slot in which the schedule was last known to reach the present, or to have ended.
     schedule_slot: Option<Slot>,
+    /// The slot in which a validator last failed to confirm the schedule's end.
+    unconfirmed_slot: Option<Slot>,
 }
 
 impl LedgerCache {
@@ -170,6 +172,30 @@ impl Client {
             client.ledger = self.ledger.unconfirmed.get_or_init(create_cache).clone();
         }
         client
+    }
+
+    /// Returns the client with which to look for a certification: this one, unless the schedule has
+    /// ended and a validator does not confirm that. Then it trusts the last roster, as a count of holders
+    /// does, and comes with the error to report in place of any answer other than "certified".
+    pub async fn select_certification_reader(&self) -> Result<(Self, Option<Error>), Error> {
+        let (slot, end_epoch) = (self.get_current_slot(), self.schedule.end_epoch());
+        let epoch = self.parameters().get_epoch_index(slot);
+        // Each attempt waits for the silent validator's timeout.
+        let has_failed = self.ledger.state.lock().unconfirmed_slot == Some(slot);
+        let result = match has_failed && end_epoch <= epoch {
+            true => Err(Error::UnknownEpoch { epoch, end_epoch }),
+            false => self.fetch_present_epoch().await,
+        };
+        let slot = if has_failed { slot } else { self.get_current_slot() };
+        match result {
+            Err(error @ Error::UnknownEpoch { end_epoch, .. })
+                if self.parameters().has_retained_epoch(end_epoch, slot) =>
+            {
+                self.ledger.state.lock().unconfirmed_slot = Some(slot);
+                Ok((self.trust_last_known_roster(), Some(error)))
+            }
+            result => result.map(|_| (self.clone(), None)),
+        }
     }
 
     /// Asks validators until one has a recent head, or `STALE_SAMPLE_SIZE` have answered.

@@ -23,7 +23,9 @@ impl Client {
         &self,
         guarantee: &VerifiedGuarantee,
     ) -> Result<FinalityProof, Error> {
-        self.wait_for_entry_proof(guarantee.into()).await
+        let (reader, unconfirmed) = self.select_certification_reader().await?;
+        let proof = reader.wait_for_entry_proof(guarantee.into()).await;
+        proof.map_err(|error| unconfirmed.unwrap_or(error))
     }
 
     pub(super) async fn wait_for_entry_proof(&self, entry: Entry) -> Result<FinalityProof, Error> {

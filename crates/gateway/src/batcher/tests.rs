@@ -9,7 +9,11 @@ use futures::future::join_all;
 use tokio::time::timeout;
 
 use super::*;
-use crate::{Operation, commitment::Commitment, reader::fetch_input};
+use crate::{
+    Operation,
+    commitment::{CertifiedCommitment, Commitment},
+    reader::{fetch_input, fetch_proof},
+};
 
 const TIMEOUT: Duration = Duration::from_secs(90);
 
@@ -167,5 +171,35 @@ fn shared_packages_stay_within_the_quota() {
         assert_eq!(oversized.as_ref().unwrap_err().status, StatusCode::PAYLOAD_TOO_LARGE);
         let offsets = Vec::from_iter(others.iter().map(|result| result.as_ref().unwrap().offset));
         assert!(offsets.iter().any(|&offset| offset > 0), "{offsets:?}");
+    });
+}
+
+#[test]
+fn input_is_served_but_never_rejected_while_the_end_of_the_schedule_is_unconfirmed() {
+    let config = ClusterConfig { epoch_count: 2, uses_bls_keys: true, ..ClusterConfig::new(1, 9) };
+    simulate(config, async |cluster| {
+        cluster.wait_for_rotation().await;
+        let valid = put_input(&create_batcher(cluster, 500), "batch".into()).await.unwrap();
+        let invalid = [
+            CertifiedCommitment { segments_root: [1; 32].into(), ..valid },
+            CertifiedCommitment { offset: 100_000, ..valid },
+        ];
+        let get = async |client: &_, commitment| {
+            let result = fetch_input(client, Commitment::Certified(commitment), 0..5, None).await;
+            result.map_err(|failure| failure.status.as_u16())
+        };
+        let running = cluster.create_client();
+        cluster.wait_for_slot(cluster.parameters().get_epoch_start(3)).await;
+        for (stopped_count, expected_status) in [(0, 418), (1, 503)] {
+            cluster.kill(0..stopped_count);
+            cluster.wait_slots(3).await;
+            for client in [&running, &cluster.create_client()] {
+                assert_eq!(get(client, valid).await, Ok("batch".into()));
+                assert!(fetch_proof(client, valid).await.is_ok());
+                for commitment in invalid {
+                    assert_eq!(get(client, commitment).await, Err(expected_status));
+                }
+            }
+        }
     });
 }

@@ -524,6 +524,25 @@ fn unavailable_package_is_pending_and_delays_no_later_one() {
 }
 
 #[test]
+fn packages_are_copied_and_proven_after_the_schedule_has_ended_with_a_validator_down() {
+    run_with(ClusterConfig { epoch_count: 2, ..create_config() }, async |cluster| {
+        let (store, packages) = (Arc::new(MemoryStore::default()), post_packages(cluster, 2).await);
+        cluster.wait_for_slot(cluster.parameters().get_epoch_start(2) + 1).await;
+        cluster.kill([0]);
+        let mut writer = open_writer(cluster, &store).await;
+        writer.copy_to_head().await.unwrap();
+        assert_eq!(writer.copied_count(), 2);
+        let (client, key) =
+            (create_reader(cluster, &store), GuaranteeKey::Package(packages[0].hash()));
+        let guarantee = client.find_archived_guarantee(key).await.unwrap();
+        client.wait_for_finality_proof(&guarantee).await.unwrap();
+        // Those validators may have been replaced, so their word replaces no record.
+        writer.schedule_verification();
+        assert!(matches!(writer.copy_to_head().await, Err(Error::UnknownEpoch { .. })));
+    });
+}
+
+#[test]
 fn package_hash_of_two_certified_reports_is_disputed() {
     run_with(create_config(), async |cluster| {
         let (store, package) = (Arc::new(MemoryStore::default()), prepare_small(cluster, 0));
