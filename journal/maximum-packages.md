@@ -87,3 +87,26 @@ The wait does not come from the validator's own coding, and is probably this hos
 ### Not built
 Several engines would not help while the two executor threads are always runnable. On a quiet host, first try ten per second with `worker_threads = 3`, and with the recommended socket buffer.
 Split the engine only if its task then fills one CPU.
+
+## Both scenarios before 0.4.0
+**Both bounds are missed in every run, and the runs show the host more than the code.** They were on the same shared Xeon, optimized without LTO, beside compilers. *Before* is e7770fb3. *After* is 0eb84e1e, which has
+[fewer wake-ups](wake-ups.md) and nothing that is specific to maximum packages. Each table is in the order of its runs.
+
+| `full-size --slots 9` | Data on | Load average at the end | p99 less refine, ms (bound: 570) | Median `data`: bundle, refine's wait for the CPU, shards | Executor, ms per slot |
+|---|---|---|---|---|---|
+| After | The shared disk | 130 | 1,083 | 227, 145, 430 | 149 |
+| Before | A tmpfs | 276 | 2,000 | 233, 216, 163 | 134 |
+| After | A tmpfs | 524 | 1,459 | 249, 170, 176 | 160 |
+
+| `throughput-sample --sample-groups 1 --mtu 8900 --slots 12` | Data on | Load average at the end | Receipts, of 72 | Within 1 s, of 48 | Bytes lost | Executor, ms per second |
+|---|---|---|---|---|---|---|
+| After | The shared disk | 154 | 27 | 0% | 1.6% | 787 |
+| After | A tmpfs | 742 | 59 | 0% | 0.9% | 903 |
+| Before | A tmpfs | 670 | 72 | 54% | 2.0% | 905 |
+| After | A tmpfs | 900 | 51 | 0% | 1.4% | 802 |
+| Before | A tmpfs | 754 | 54 | 6% | 1.9% | 807 |
+
+*After* is the worse one in both pairs, and also had the higher load in both, so these runs do not exclude a regression. Two further runs, under `perf`, failed as well: `full-size` with 2,990 ms, and the sample with 2%.
+
+The sample's profile is as flat as before. In percent of the executor: `sendmsg` 9, decryption and encryption 8, `recvmmsg` 5, copies in user space at least 9, and signing 3. The transport's task has 61 of the 100,
+which is about half a CPU, so several engines were again not built. Each handler signs its assurance alone, and could share a batch with the others of its commit.
