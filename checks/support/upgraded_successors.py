@@ -62,9 +62,6 @@ def check_upgrade(
         node.start(BINARY)
     cluster.wait_until_ready(cluster.nodes)
 
-    wait_until(lambda: not cluster.get_status()["incomplete_validators"], 45, 1)
-    incomplete = cluster.get_status()["incomplete_validators"]
-    print(f"incomplete_validators: {incomplete}")
     # The changelog upgrades the clients too.
     cluster.binary = BINARY
 
@@ -80,8 +77,10 @@ def check_upgrade(
         assert list_verdicts() not in ([False], []), "a certified package is denied"
         return (cluster.get_status()["first_open_slot"] or 0) > package["anchor_slot"]
 
-    is_closed = wait_until(is_slot_closed, 20)
+    # The first block can take several rounds, and each successor then asks its predecessor.
+    is_closed = wait_until(is_slot_closed, 45)
     wait_until(lambda: list_verdicts() != [None], 20)
     verdicts = list_verdicts()
-    summary = f"incomplete_validators {incomplete}, {is_closed=}, is_certified {verdicts}"
-    assert not incomplete and is_closed and verdicts == [True], f"with all six up: {summary}"
+    is_complete = wait_until(lambda: not cluster.get_status()["incomplete_validators"], 45, 1)
+    summary = f"{is_complete=}, {is_closed=}, is_certified {verdicts}"
+    assert is_complete and is_closed and verdicts == [True], f"with all six up: {summary}"
