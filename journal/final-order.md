@@ -35,7 +35,7 @@ A builder's connection key is unrelated to its builder key, so a validator canno
 
 The first follower asked six random validators after each missed long poll, and doubled its requests every 500 ms. The first run of `followers.toml` had a host with a load average of 160 on 32 cores, on which each validator got 43 ms of CPU time per second. The ledger made 4 blocks in 150 s, no package got a receipt, and each validator sent 3,352 datagrams per slot. The host alone may explain the start of that, but 5,000 followers that each dial all 24 validators exceed every connection limit, so their handshakes never end. A follower now moves to one other validator per missed poll, its first wait outlasts a failed round, and the delays of hedges and retries double.
 
-That version has not run with 5,000 followers, so their cost to the receipts' p99 is unknown.
+With that version, [5,000 followers keep up](switch-checks.md#5000-followers).
 
 With a slow local clock, every head seems recent. The first follower then returned to a stale bootstrap peer after each missed poll, which the move to a random validator also ends. Random seed 910124 showed such a silent stall before that change, but its cause was not confirmed on that commit.
 
@@ -50,8 +50,8 @@ The first child of a parent in the final order wins. An importer can precede its
 
 ## Open
 
-- `followers.toml` has run only once, and failed, before the change above. It needs alternating runs with `followers = 0` on an idle host. Its followers share the builders' process, which may itself delay receipts.
-- No run has given a value of `final_p99_ms`, and no client has read the ledger of 1,023 validators. The lengths of a proof in `docs/ledger.md` are calculated. By them, the part for a contract exceeds 1,500 bytes once the event's path has 16 hashes, which a recent event of a core with a long history can have.
+- `followers.toml` needs alternating runs with `followers = 0` on an idle host.
+- No client has read the ledger of 1,023 validators. The lengths of a proof in `docs/ledger.md` are calculated. By them, the part for a contract exceeds 1,500 bytes once the event's path has 16 hashes, which a recent event of a core with a long history can have.
 - No test covers the limit on the time of clients' reads, the cache of replies, or a follower of more than 48 cores.
 - `checks/ledger.py` and `test_false_report_stops_rollup_follower.py` have not run with the new example. Its sequencer now waits for finality, which takes longer than a slot of 500 ms.
 - Anyone who replays a signed package during its window gets a reserved connection, and 512 such peers displace the builders' reservations until their next packages.

@@ -55,14 +55,14 @@ With one validator down, a listing still fails as possibly incomplete. The ledge
 - `bundles::each_guarantor_fetches_a_third_of_the_imports` fails on one of its seven seeds, in which the second guarantor repeats a stripe. `ledger.md` records that dependence on the seed from before the switch. The cause is not known.
 - The changelog has "Upgrading from 0.3.0", so `version_differs_from_each_release_with_upgrade_steps` fails until the version is raised.
 - Until the ledger has closed an upgraded network's history, a follower's cursor grows with each package. A new follower there that restarts after its first package has expired gets `ExpiredCursor`.
-- The events of an upgrade's backlog all follow its slots, so each page of a listing reads them from the start. That cost was not measured.
+- The events of an upgrade's backlog all follow its slots, so the first page of a listing reads them from the start. Later pages [continue that scan](switch-checks.md#follow-against-7ca1b54f).
 - `network authority --once` before the first block defers a replacement, and still signs its whole horizon.
 - In one run of the black box's upgrade, at a load average of 380, a submission of 0.3.0's Python client was never certified and waited until it was killed. Such a client cannot reach `Expired`. The next run passed.
 - Leads 3 to 6 of `bugs/review-of-clients-leads.md` remain.
 
 These never ran:
 
-- A comparison of the speed of `follow` and `list` with 7ca1b54f, and any run at full count.
+- Any run at full count.
 - The new tests of the order's flag and the trace's limit, without their fixes.
 - The black box's profiles other than `disks`, `upgrade` and `liars`.
 - `listing/test_python_omits_expiring_package.py`, which needs 51 validators, and the upgrade variant of `follow/test_expired_cursor_skips_packages.py`.
