@@ -108,5 +108,5 @@ Split the engine only if its task then fills one CPU.
 
 *After* is the worse one in both pairs, and also had the higher load in both, so these runs do not exclude a regression. Two further runs, under `perf`, failed as well: `full-size` with 2,990 ms, and the sample with 2%.
 
-The sample's profile is as flat as before. In percent of the executor: `sendmsg` 9, decryption and encryption 8, `recvmmsg` 5, copies in user space at least 9, and signing 3. The transport's task has 61 of the 100,
+The sample's profile is as flat as before. In percent of the executor: `sendmsg` 9, decryption and encryption 8, `recvmmsg` 5, the six largest copies in user space 9, and signing 3. The transport's task has 61 of the 100,
 which is about half a CPU, so several engines were again not built. Each handler signs its assurance alone, and could share a batch with the others of its commit.
