@@ -75,6 +75,11 @@ Each shard's tree was hashed by itself, with about eight allocations and idle la
 
 A guarantee is now encoded once for its hash, its cost and its record, and a commit's reports share the hash lanes. That was not timed by itself.
 
+## In the sample
+One run of `cadence-sample.toml --sample-groups 1 --mtu 1452` at 33daa921, under `perf` and without LTO, took 250 µs per package beside refine: 171 on the executor, with the guarantor's work and the link emulation, and 78 on the pool `short`. Verifying signatures took 23, signing 11, hashing the shard 15 and decoding the guarantee 8. That is **still twice the target**, and this host has IFMA, so only the signing and the hashing of the last two sections apply to it.
+
+Their gain in the sample is unknown. A comparison with the earlier commit failed twice: first only that binary had LTO, and was 10 to 15% faster, and then both binaries were the same by mistake. Those three pairs differed by at most 2%.
+
 ## When to commit
 A shard of up to 4 KiB never waited, which gave 2.6 shards per commit on 256 machines, and a larger one waited for up to 60 ms. A shard of up to 12 KiB now waits until 10 ms after the last commit began, or longer under load. The sample has 7.8 shards per commit. The gain in CPU time was not measured by itself.
 

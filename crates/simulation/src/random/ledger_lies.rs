@@ -1,6 +1,6 @@
 //! Makes a real node lie in the ledger, with valid signatures.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use bytes::Bytes;
 use coreguard_ledger::{
@@ -22,6 +22,8 @@ const FUTURE_MS: u64 = 100 * 86_400_000;
 /// certificates to only some voters.
 pub fn build_rewrite(observer: Arc<Observer>, seed: &Seed, mut rng: ChaCha8Rng) -> Rewrite {
     let secret = VoterSecret::new(seed);
+    // A call that is dropped here is repeated on a stream, which must not deliver it.
+    let mut withheld = BTreeSet::new();
     Box::new(move |context, message| {
         let is_request = context.kind == kind::LEDGER && context.is_initiator;
         let Some(Ok(Request::Deliver(mut envelope))) = is_request.then(|| codec::decode(&message))
@@ -43,7 +45,13 @@ pub fn build_rewrite(observer: Arc<Observer>, seed: &Seed, mut rng: ChaCha8Rng) 
             (Message::Vote(..), _) if rng.random_ratio(1, 16) => {
                 return Some(flip_bit(Bytes::clone(&message), message.len() - 1));
             }
-            (Message::Certificate(_), _) if rng.random_ratio(1, 3) => return None,
+            (Message::Certificate(_), _) => {
+                let key = (context.peer.0, Bytes::clone(&message));
+                if withheld.contains(&key) || rng.random_ratio(1, 3) {
+                    withheld.insert(key);
+                    return None;
+                }
+            }
             _ => {}
         }
         Some(codec::encode(&Request::Deliver(envelope)))

@@ -309,7 +309,14 @@ fn packages_without_a_cosigner_leave_memory_for_later_ones() {
 
 #[test]
 fn guarantors_of_unequal_speed_keep_choosing_alike() {
-    let mut config = build_config();
+    // The second guarantor has time for 16 in 40 slots. One run varies by two.
+    let receipt_counts = Vec::from_iter((1..=6).map(count_receipts_at_unequal_speeds));
+    let total = receipt_counts.iter().sum::<usize>();
+    assert!(total >= 14 * receipt_counts.len(), "{receipt_counts:?} of 40 have a receipt");
+}
+
+fn count_receipts_at_unequal_speeds(seed: u64) -> usize {
+    let (mut config, mut receipt_count) = (build_seeded_config(seed), 0);
     config.parameters.rotation_slots = 60;
     run_with(config, async |cluster| {
         slow_down_group(cluster, [0, 15, 32]);
@@ -318,10 +325,9 @@ fn guarantors_of_unequal_speed_keep_choosing_alike() {
             offers.push(builder.offer(cluster, SLOT * 9 / 4));
             cluster.wait_slots(1).await;
         }
-        // The second guarantor has time for 16 in 40 slots.
-        let receipt_count = collect_latencies(offers).await.len();
-        assert!(receipt_count >= 14, "{receipt_count} of 40 have a receipt");
+        receipt_count = collect_latencies(offers).await.len();
     });
+    receipt_count
 }
 
 #[test]

@@ -265,8 +265,23 @@ fn predecessor_that_invents_undecided_entries_does_not_disable_its_successor() {
         cluster.wait_for_slot(EPOCH_SLOTS + 2).await;
         // The quorum now needs the successor.
         cluster.kill([4]);
-        cluster.wait_slots(40).await;
-        assert!(has_lied.load(Relaxed), "the successor has not asked its predecessor");
+        // The successor asks once the term's start is settled. The other four would close those slots
+        // with the next block, after which it has no need to, so the ledger halts in between.
+        let parameters = cluster.parameters().clone();
+        let settled_slot = parameters.get_settled_slot(EPOCH_SLOTS - 1);
+        let get_head = |cluster: &Cluster| cluster.get_host(successor).get_status()?.ledger.head;
+        cluster.wait_for_slot(settled_slot).await;
+        while parameters.get_slot(Duration::from_millis(get_head(cluster).unwrap().time_ms))
+            < settled_slot
+        {
+            assert!(cluster.get_slot() < settled_slot + 5, "the ledger has halted too early");
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        cluster.kill([3]);
+        let has_asked = cluster.wait_until(5, |_| has_lied.load(Relaxed)).await;
+        assert!(has_asked, "the successor has not asked its predecessor");
+        cluster.restart([3]).await;
+        cluster.wait_for_slot(EPOCH_SLOTS + 42).await;
         assert!(is_assured_by(cluster, successor, &package).await);
         let status = cluster.get_host(successor).get_status().unwrap();
         assert!(status.custody.is_complete_before(EPOCH_SLOTS), "{:?}", status.custody);
