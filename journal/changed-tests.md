@@ -257,3 +257,16 @@ A reviewer who wrote none of these changes read their commits. The reviewer is a
 | `two_slow_members_divide_the_packages` (17a6bd94) | Four seeds instead of one |
 | `check_handover_of_invalid_encoding` (e4f8c0a3; not listed) | It requires the exact set of assurers, and every stored shard. |
 | `uncertified_honest_copies_of_its_segments_root_…`, `slot_that_expires_before_its_listings_arrive_…`, `false_quorum_from_a_co_guarantor_…` (17387dbe, e4fbde51, 51cec3be; not listed) | Their faults changed so that they reach their cases. The last now bounds a guarantor's reply instead of the client's round trips. |
+
+## The last changes before 0.4.0
+A reader who wrote none of them judged these.
+
+| Test | Verdict |
+|---|---|
+| `guarantors_of_unequal_speed_keep_choosing_alike` | **Weaker for one run:** 14 receipts with one seed became a mean of 14, and at least 13, over six. Twelve seeds give 176, and gave 180 once. |
+| The clock that invariant 6 counts at a restart | It had lost its condition on the wall clock, which is restored. |
+| `test_restart_after_upgrade_blocks_successors.py` | **Weaker:** it sets `lost_predecessor` and waits 110 s in place of 45. Its rollback is now an expected failure and a known issue. |
+| `test_mixed_group_refuses_long_upload.py`, `test_first_upgraded_validator_loses_schedule.py` | The same assertions, without the releases that no longer upgrade in batches |
+| `test_complete_without_late_certificate.py`, `test_online_verify_accepts_forgery_in_outage.py`, `predecessor_that_invents_undecided_entries_…` | As strict, with another setup |
+| `test_delivered_omits_reachable_validator.py` | As strict. Only its control is relaxed. |
+| `test_queued_reads_fail_submission.py`, and the lying leader of the random seeds | Stricter |

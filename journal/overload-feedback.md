@@ -80,3 +80,15 @@ stop counting as synced. Each import by root then polled 24 or more peers althou
 For six slots after the backlog had drained, repair and listings still held the queueing delay at about 10 ms, and one package in 20 took 1.0 to 1.3 s. After the later cuts of the cost per package, seeds 1 to 6 have 99.2% to 100% on time. Which change did that was not traced.
 
 On processes, `cadence-relays` passed with relays and without, once each (`direct-or-relayed.md`).
+
+## The second wave
+When the ledger's messages became calls, the test without relays fell to 94 to 99% on time after the burst, in four seeds. The backlog had drained by the sixth slot, and packages were late again from the ninth. Four seconds after the last slow reply, every validator's measure had returned to zero, and all of them caught up with their listings and repairs at once. The earlier code had the same wave two slots later, at the end of the measured range, because its ledger caught up later.
+
+| Attempt, in virtual time | On time after the burst, by seed |
+|---|---|
+| Takeovers wait while replies are late | 94 to 99%. The replies' delay was zero during the wave. |
+| A guarantor with late timers postpones its duplicates | 84 to 100% in four variants. Those that wait after the quorum leave more to repair. |
+| Background requests three times as far apart | 91 to 100%. A delay of zero paces nothing. |
+| **Background work also yields to the mean delay of the last 13 s** | 100% in five of five seeds, and the same with 38 s |
+
+**Wrong guess: that duplicate pushes were the cause.** They rose by 45% during the wave, but followed it.

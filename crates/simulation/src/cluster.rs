@@ -328,8 +328,11 @@ impl Cluster {
         let clock = host.node.insert(start.await?).get_clock();
         // A process that starts behind its floor adds its saved offset to the wall clock, and so
         // shows the network's time plus any step of that clock.
-        let max_time = self.network_clock.now() + host.clock.take_forward_step();
-        self.observer.ledger.lock().record_clock(host.validator, clock.now().min(max_time));
+        let (step, network_time) = (host.clock.take_forward_step(), self.network_clock.now());
+        if host.clock.now() < network_time {
+            let time = clock.now().min(network_time + step);
+            self.observer.ledger.lock().record_clock(host.validator, time);
+        }
         Ok(())
     }
 

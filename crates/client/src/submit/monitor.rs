@@ -31,6 +31,8 @@ const MIN_IDLE_TIMEOUT: Duration = Duration::from_secs(5);
 const MIN_PAUSED_INTERVAL: Duration = Duration::from_secs(2);
 /// A prompt probe takes at most this much longer than the round trip to the most distant member.
 const MAX_PROMPT_DELAY: Duration = Duration::from_millis(200);
+/// A group that fails every probe for this long, while another answers, is down however slow that is.
+const MAX_INCONCLUSIVE_TIME: Duration = Duration::from_secs(3);
 /// Added to half a round trip, for the signing of a package and the copies that precede it.
 const ARRIVAL_MARGIN: Duration = Duration::from_millis(40);
 /// Well below `MAX_CLOCK_SKEW`, for which the next group holds a package that is early.
@@ -273,7 +275,9 @@ impl Client {
                     Some(&GroupState::Blocked { first_probe_time, is_conclusive: was_conclusive }),
                 ) => GroupState::Blocked {
                     first_probe_time,
-                    is_conclusive: is_conclusive || was_conclusive,
+                    is_conclusive: is_conclusive
+                        || was_conclusive
+                        || first_probe_time.elapsed() >= MAX_INCONCLUSIVE_TIME,
                 },
                 (None, _) => GroupState::Blocked { first_probe_time: probe_time, is_conclusive },
             };

@@ -20,12 +20,16 @@ use crate::timing::{
 
 /// The moving average forgets a sample after about this many.
 const SMOOTHING: u32 = 4;
+/// As `SMOOTHING`, for the delay that paces background work: about 13 s.
+const BACKGROUND_SMOOTHING: u32 = 32;
 /// Background requests start this many queueing delays apart: 12 in 6 s at `OVERLOAD_DELAY`.
 const BACKGROUND_INTERVAL_FACTOR: u32 = 20;
 
 pub struct LoadMonitor {
     retries: RetryBudget,
     mean_lag: Mutex<Duration>,
+    /// The moving average of the queueing delay, over `BACKGROUND_SMOOTHING` samples.
+    long_term_delay: Mutex<Duration>,
     commit_start: Mutex<Option<Instant>>,
     /// The end of the last commit, and its duration.
     last_commit: Mutex<Option<(Instant, Duration)>>,
@@ -44,6 +48,7 @@ impl LoadMonitor {
         Self {
             retries: RetryBudget::new(parameters),
             mean_lag,
+            long_term_delay: Mutex::default(),
             commit_start,
             last_commit,
             replies: ReplyDelay::new(Timing::new(parameters)),
@@ -60,8 +65,8 @@ impl LoadMonitor {
             let is_stalled = self.is_commit_stalled();
             let lag =
                 if is_stalled { MAX_SAMPLED_LAG } else { deadline.elapsed().min(MAX_SAMPLED_LAG) };
-            let mut mean_lag = self.mean_lag.lock();
-            *mean_lag = (*mean_lag * (SMOOTHING - 1) + lag) / SMOOTHING;
+            add_sample(&self.mean_lag, lag, SMOOTHING);
+            add_sample(&self.long_term_delay, self.get_queueing_delay(), BACKGROUND_SMOOTHING);
         }
     }
 
@@ -151,7 +156,9 @@ impl LoadMonitor {
     pub async fn pace_background(&self, request_count: usize) {
         for _ in 0..request_count {
             let _turn = self.background_queue.lock().await;
-            match self.get_background_delay() {
+            // After an overload all validators have a backlog, and together it would cause the next.
+            let past_delay = self.long_term_delay.lock().saturating_sub(BACKLOG_DELAY);
+            match self.get_background_delay().max(past_delay) {
                 Duration::ZERO => return,
                 delay => sleep(delay * BACKGROUND_INTERVAL_FACTOR).await,
             }
@@ -166,6 +173,11 @@ impl LoadMonitor {
             self.pace_background(1).await;
         }
     }
+}
+
+fn add_sample(mean: &Mutex<Duration>, sample: Duration, smoothing: u32) {
+    let mut mean = mean.lock();
+    *mean = (*mean * (smoothing - 1) + sample) / smoothing;
 }
 
 #[cfg(test)]

@@ -313,6 +313,7 @@ fn guarantors_of_unequal_speed_keep_choosing_alike() {
     let receipt_counts = Vec::from_iter((1..=6).map(count_receipts_at_unequal_speeds));
     let total = receipt_counts.iter().sum::<usize>();
     assert!(total >= 14 * receipt_counts.len(), "{receipt_counts:?} of 40 have a receipt");
+    assert!(receipt_counts.iter().all(|&count| count >= 13), "{receipt_counts:?}");
 }
 
 fn count_receipts_at_unequal_speeds(seed: u64) -> usize {
