@@ -15,6 +15,9 @@ use tokio::{
 
 /// How long a blocked thread may leave SIGINT or SIGTERM unhandled.
 const SIGNAL_TIMEOUT: Duration = Duration::from_secs(5);
+/// Tokio's 128 connections arrive in 130 ms at 1,000 puts per second, and later ones may be reset.
+/// The kernel lowers it to `net.core.somaxconn`.
+const LISTEN_BACKLOG: i32 = 8_192;
 
 /// Whether a [`Cleanup`] exists.
 static IS_CLEANING_UP: LazyLock<watch::Sender<bool>> = LazyLock::new(watch::Sender::default);
@@ -136,6 +139,8 @@ pub fn run_interruptible<T>(task: impl Future<Output = Result<T>>) -> Result<T> 
 
 /// Listens on `address`, which is the value of the command-line option `option_name`.
 pub async fn bind_listener(address: SocketAddr, option_name: &str) -> Result<TcpListener> {
-    (TcpListener::bind(address).await)
-        .with_context(|| format!("cannot listen on TCP {address}, which {option_name} sets"))
+    let listener = (TcpListener::bind(address).await)
+        .with_context(|| format!("cannot listen on TCP {address}, which {option_name} sets"))?;
+    rustix::net::listen(&listener, LISTEN_BACKLOG)?;
+    Ok(listener)
 }

@@ -2,12 +2,14 @@
 
 use std::{
     io::Write,
+    net::TcpStream,
     sync::atomic::{AtomicUsize, Ordering::Relaxed},
     thread,
+    time::Duration,
 };
 
 use coreguard_protocol::{ChainView, Network, Schedule};
-use rustix::process::{Resource, Rlimit, Signal, getrlimit, kill_process, setrlimit};
+use rustix::process::{Pid, Resource, Rlimit, Signal, getrlimit, kill_process, setrlimit};
 use serde_json::Value;
 
 use crate::{
@@ -394,4 +396,14 @@ fn check_retry_after_pause(options: &str, expected_message: &str) {
     wait_until(|| get_path(gateway.address, "/ready").status == 200);
     wait_until(|| gateway.send_put(b"batch").status == 200);
     assert_eq!(count_packages(&workspace, 0), 1);
+}
+
+#[test]
+fn connections_wait_while_the_gateway_is_paused() {
+    let workspace = Workspace::new();
+    let _devnet = workspace.start_devnet("--slot-ms 1000");
+    let gateway = Gateway::start(&workspace, "");
+    kill_process(Pid::from_child(&gateway.process.0), Signal::STOP).unwrap();
+    let connect = |_| TcpStream::connect_timeout(&gateway.address, Duration::from_secs(10));
+    assert_eq!((0..500).map_while(|index| connect(index).ok()).collect::<Vec<_>>().len(), 500);
 }
