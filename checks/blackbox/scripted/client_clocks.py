@@ -74,9 +74,10 @@ def check_reader(load: Load, name: str, command: list[str], offset_secs: int) ->
         return [item["anchor_slot"] for item in retained if item["package_hash"] not in output]
 
     def is_refused() -> bool:
-        """A clock that is past the end of the schedule may give an error, but no answer."""
+        """A clock past the end of the schedule may give an error, after all packages or none."""
         output = path.read_text()
-        is_error = "schedule record covers" in output and "package_hash" not in output
+        is_partial = "package_hash" in output and bool(find_missing_slots())
+        is_error = "schedule record covers" in output and not is_partial
         return offset_secs == MONTH_SECS and is_error and process.poll() != 0
 
     process = cluster.spawn([*format_clock_prefix(offset_secs), *command], path)
