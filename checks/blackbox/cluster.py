@@ -275,16 +275,15 @@ class Cluster:
         is_timed_from_log: bool = False,
     ) -> Call:
         """Without `kill_after_secs`, a timeout is recorded as a hang. With 0, or with
-        `is_timed_from_log`, it counts from the first log line. If the program has printed its
-        result when it is killed, it has succeeded."""
+        `is_timed_from_log`, it counts from the first log line that names a package. If the program
+        has printed its result when it is killed, it has succeeded."""
         start, pipe = self.get_time(), subprocess.PIPE
         process = subprocess.Popen(
             [*program, *arguments], cwd=self.directory, stdout=pipe, stderr=pipe, text=True
         )
+        log_start = ""
         if (is_timed_from_log or kill_after_secs == 0) and process.stderr:
-            log_poll = select.poll()
-            log_poll.register(process.stderr, select.POLLIN)
-            log_poll.poll(COMMAND_TIMEOUT_SECS * 1e3)
+            log_start = read_until_package(process.stderr.fileno())
         try:
             timeout_secs = COMMAND_TIMEOUT_SECS if kill_after_secs is None else kill_after_secs
             output, log = process.communicate(timeout=timeout_secs)
@@ -293,10 +292,22 @@ class Cluster:
             process.kill()
             output, log = process.communicate()
             is_success, is_crash = output.endswith("}\n"), kill_after_secs is None
+        log = log_start + log
         if is_crash or "panicked" in log:
             self.history.crashes.append(f"{arguments} exited with {process.returncode}")
         result = json.loads(output) if is_success else None
         return Call(arguments, start, self.get_time(), is_success, result, log)
+
+
+def read_until_package(descriptor: int) -> str:
+    """Returns a log up to its first package hash, its end, or a silence of COMMAND_TIMEOUT_SECS."""
+    log, log_poll = b"", select.poll()
+    log_poll.register(descriptor, select.POLLIN)
+    while b"package 0x" not in log and log_poll.poll(COMMAND_TIMEOUT_SECS * 1e3):
+        if not (data := os.read(descriptor, 1 << 16)):
+            break
+        log += data
+    return log.decode(errors="replace")
 
 
 def start_nodes(nodes: list[Node]) -> None:

@@ -57,15 +57,28 @@ def replace_with_mocks(load: Load, nodes: list[Node]) -> AbstractContextManager[
     )
 
 
-def submit_through_mocks(load: Load, nodes: list[Node], rng: random.Random) -> None:
-    """Clients prefer the guarantor that answers first, so this pauses a mock's co-guarantors
-    while builders start on each core."""
+def find_co_guarantors(load: Load, nodes: list[Node]) -> list[Node]:
+    """Returns those of the real `nodes` that share a group with a mock."""
     status = load.cluster.run_client_command("status", "--samples", "0", "--groups").result or {}
-    roster, cores = load.cluster.final_nodes, [*range(load.profile.core_count)] * 2
+    roster = load.cluster.final_nodes
     groups = [{roster[index] for index in group} for group in status.get("groups", [])]
-    paused = [node for group in groups if group - set(nodes) for node in group & set(nodes)]
-    with pause_nodes(paused):
-        for core in cores:
+    return [node for group in groups if group - set(nodes) for node in group & set(nodes)]
+
+
+def submit_to_mock_leads(load: Load, nodes: list[Node]) -> None:
+    """Only a long package goes to a lead, over CE 200. A mock is that if its group has no other."""
+    publish_file = partial(load.builders.publish_file, byte_count=RELAYED_FILE_LEN)
+    with kill_nodes(find_co_guarantors(load, nodes)):
+        for core in range(load.profile.core_count):
+            load.start_task(partial(publish_file, load.create_rng(), core, 0))
+        load.cluster.sleep_slots(3 * load.profile.rotation_slots)
+
+
+def submit_through_mocks(load: Load, nodes: list[Node], rng: random.Random) -> None:
+    """Two real guarantors answer before a mock, so this pauses a mock's co-guarantors while
+    builders start on each core."""
+    with pause_nodes(find_co_guarantors(load, nodes)):
+        for core in [*range(load.profile.core_count)] * 2:
             load.start_task(partial(load.builders.publish_file, load.create_rng(), core, 0))
         load.cluster.sleep_slots(rng.uniform(2, 4))
     load.cluster.sleep_slots(2)
@@ -82,6 +95,7 @@ def run_further_builders(load: Load) -> Iterator[None]:
 def disturb_real_validators(load: Load, nodes: list[Node], round_count: int) -> None:
     """While some are absent, every quorum that answers includes the mocks."""
     cluster, rng = load.cluster, load.create_rng()
+    submit_to_mock_leads(load, nodes)
     end_slot = cluster.get_time() + 2.5 * load.profile.epoch_slots
     while cluster.get_time() < end_slot:
         submit_through_mocks(load, nodes, rng)
