@@ -208,7 +208,7 @@ def falsify_trace(trace: Trace) -> tuple[Trace, list[str]]:
     works[2].receipt = works[0].receipt
     works[3].attempts[-1].log += REJECTED_TEXT
     works[4].receipt = None
-    works[0].result["anchor_slot"] += 10_000
+    works[0].result["anchor_slot"] += 2**32
     next(call for _, call in reversed(trace.listings) if call.is_success).result["packages"] = []
     for fetch in trace.fetches:
         fetch.call.is_success, fetch.is_exact, fetch.is_denied = False, False, True
