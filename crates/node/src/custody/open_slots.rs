@@ -12,10 +12,13 @@ use coreguard_request::Fanout;
 use coreguard_runtime::sleep_approximately;
 use futures::FutureExt;
 use parking_lot::Mutex;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use super::{Origin, Synchronizer, adoption::COPY_BATCH_SIZE};
-use crate::{request::RequestError, timing::COPY_HEDGE_DELAY};
+use crate::{
+    request::RequestError,
+    timing::{COPY_HEDGE_DELAY, REPAIR_TIMEOUT},
+};
 
 /// Any two thirds include a correct holder of a receipt's package. A sample of this size lacks one
 /// with a probability of 4 in a billion.
@@ -110,7 +113,10 @@ impl Synchronizer {
             return Err(Reason::NotSynced.into());
         }
         for tenure in self.list_unreleased_predecessors() {
-            self.collect_late_entries(&tenure.holder.to_peer(), anchors, late).await;
+            // No other lister replaces a predecessor, and a faulty one can list without end.
+            let duration = self.load.scale_duration(REPAIR_TIMEOUT).max(self.get_sweep_interval());
+            let peer = tenure.holder.to_peer();
+            let _ = timeout(duration, self.collect_late_entries(&peer, anchors, late)).await;
         }
         let mut entries = Vec::from_iter(std::mem::take(&mut late.lock().entries));
         entries.retain(|entry| self.is_undecided(entry));
