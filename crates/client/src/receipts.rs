@@ -35,10 +35,14 @@ impl Client {
         self.verify_with_fetched_records(receipt)
     }
 
-    /// A record that has been sent without a proof may still be final, and decide the receipt.
+    /// A record that has been sent without a proof may still be final, and decide those of the
+    /// receipt's records whose epochs have no final one.
     fn verify_with_fetched_records(&self, receipt: Receipt) -> Result<VerifiedReceipt, Error> {
         if let Some(epoch) = self.schedule_fetcher.get_unproven_epoch()
-            && receipt.records.0.iter().any(|signed| signed.record.epochs().end > epoch)
+            && receipt.records.0.iter().any(|signed| {
+                let epochs = signed.record.epochs();
+                epochs.end > epoch && self.schedule.find_missing(epochs).is_some()
+            })
         {
             return Err(Error::UnconfirmedRecord(epoch));
         }
