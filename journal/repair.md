@@ -35,7 +35,35 @@ Only the last was built. The figures of the others are on paper.
 - An awaited request had a lead of 32 MB. A liar regained it at each arrival of a correct validator, which is 32 s at 8 Mbit/s. It is now one second.
 - An awaited shard waited behind twelve ordinary downloads in the queue for bandwidth.
 
-## Open
+## With the ledger
+
+All figures are single runs of release builds, on one host with 32 cores that other jobs kept at load averages of 80 to 700.
+
+| Check | Result |
+|---|---|
+| `repair.toml` | Passes, in full on a disk, and to slot 44 on a tmpfs. There, all 342 were whole four slots after the return. |
+| `outages_add_up.py`, and its control | Both pass. At a load average near 700 and a low priority, the fewest holders were still 71 of 105 after 30 slots: repair yields to any CPU shortage. |
+| `quorum_loss_blocks_builders.py` | Passes at a raised priority. At a low one, its set-up failed once, and once 5 of 6 builders had no receipt in time. The load average was near 700 in both, and their logs were not kept. |
+| Its control | Passes, after one failed set-up at that load |
+| `repair_rate.py`, 105 and 342 validators | [The manual](../docs/performance.md#repair) has the rows. For small files, the subtracted restart sends two thirds and more of the bytes, so 1.7 and 1.2 are imprecise. |
+| 1,023 validators | Not run. They need about 60 GB, and 45 to 73 were available beside other jobs. |
+
+**Extrapolated.** At full load, a validator that misses an hour lacks 16 to 21 GB. With 2.01 bytes per byte, each validator's own download and its work as a repairer are limited by `repair_mbit`: 21 to 28 minutes at 100. At 52 ns per byte, 340 of them cost each of 1,023 validators 5 to 6 minutes of CPU time. An empty disk of 10.7 TB takes 9.9 days, or 3.3 at 300. No run was long enough to reach `repair_mbit`.
+
+### A smaller model of the long outage
+
+Handshakes and shards both grow with V². So `long-outage.toml` ran with 342 validators on 6 CPUs, a third of its rollups, and the return in slot 20. It used 16 to 19 of 36 CPU-seconds per slot before, and all of them from slot 25 on. Almost no package was inside its slot. It showed this, before the changes below:
+
+| Observation | Cause, by reading | Change |
+|---|---|---|
+| 113 returned validators together copied about 30 batches of guarantees per slot, and most were unsynced 20 slots later. Without a CPU limit, one slot sufficed. | All background requests take turns, 20 queueing delays apart. A poll has 32 requests waiting and the copy has one, so it gets one turn in 33. | Polls, listings and parents together get the turns of one caller. |
+| The comparison of open slots ran beside that copy, and mostly found nothing. | An old head calls the slots of the outage open. | It starts again after a backlog of certified reports. |
+| CE 232 and 242 had up to 11,000 streams per slot. | The dashboard's idle survey first runs V/2 seconds after a start, and yields only to a delay of 25 ms. It is too late to affect `long-outage.toml` or `full-count.toml`. In `repair.toml`, CPU time rose from about 48 to 58 s per slot with it. | None |
+| 391 of 549 rebuilt batches had at most three packages. | Late pushes leave single shards missing, and each batch costs R streams. | None |
+
+**Neither change is measured on processes,** and the second has no test of its own. The CPUs stayed saturated after the last package, at a median queueing delay of 4 to 5 ms. So pacing by each validator's own timers lets background work fill a shared host, whose relays and leader starve first. That is the likely reason for which `long-outage.toml` fails, and it is not fixed.
+
+## Before the ledger: open items
 
 The first two items date from the rounds of seals. [The ledger](completeness.md) has since removed their causes, and the starvation of old packages in the review below.
 

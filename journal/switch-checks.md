@@ -41,7 +41,7 @@ The profiles `procedures`, `turnover`, `copies` and `replacement` passed once ea
 ## Open
 
 - **`liars-expiry` does not reach its fault.** Three mocks of nine halted the ledger, so it now has 12 validators. In two runs since, nearly all of its interrupted builders were killed before they had sent anything, and its guard failed. No promise was violated. It needs an idle host, and perhaps a mock of CE 252.
-- **`years` fails.** 12 of 72 runs of `verify --online` hung until they were killed, and a wiped validator did not become complete. That was one run at a load average above 100, and it was not traced.
+- **`years` fails.** 12 of 72 runs of `verify --online` hung until they were killed, and a wiped validator did not become complete. That was one run at a load average above 100, and [was traced later](bugs/long-schedule-takes-minutes.md).
 - **The black box does not check `publish-transposed`.** Its reference refiner knows only the plain layout, so its networks do not list that program.
 - **No mock lies on CE 252.** They refuse it, and the client falls back to CE 200.
 - **A lookup under load.** `reads/test_endless_survey_stops_read.py` and the last reads of `disks` each failed once with "too few validators answered the lookup", at a load average above 130. Both leave no spare validator.

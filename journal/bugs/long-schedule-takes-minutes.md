@@ -15,3 +15,12 @@ The black box's `years` profile found it: `verify --online` ran into the 90 s li
 **Tests.** `client_waits_only_twice_for_the_stopped_rosters_of_twenty_pages`, and `only_source_of_old_pages_misleads_no_client_about_a_later_page` for the first option.
 
 **Limits.** Before the first block there is no head, so each page still waits. A sender that withholds the further pages restores the old duration.
+
+## Two further faults of the same profile
+
+Both symptoms were gone in the next two runs, and a wiped validator became complete in 13 to 22 s. Each run still failed one of its 12 reads from only R validators. The profile has not run since the second fix.
+
+| Fault | Fix | Test |
+|---|---|---|
+| A receipt's eight authority handovers took one search each, of up to 4 s. Reads took 1 to 21 s, and one exceeded 30 s. | The last record is fetched first, and its reply has all handovers. Reads then took 1 to 5 s. The rosters in between are no longer asked, as in a submission. | Only the profile |
+| Any validator could fail the verification with `UnconfirmedRecord`, by sending an old signed record without a proof. | Such a record matters only if one of the receipt's epochs has no final record. | `unproven_old_record_does_not_fail_…` |

@@ -7,7 +7,7 @@ Each finding of `review-of-*.md` that could lose data, give a wrong answer or ha
 | Review | Fault | Fix | Test |
 |---|---|---|---|
 | Budgets, 8 | A start on a full disk could not save that it had lost records. The next checkpoint then hid the loss, and **five such validators of six let a package with a receipt expire**. | No checkpoint is saved before the loss is. | `loss_that_a_start_on_a_full_disk_finds_is_known_to_the_next_start` |
-| Budgets, 7 | A listing that was cut off after eight pages counted as compared. Seven slots of the second target nearly fill those. | The comparison continues at the slot of the last page. | `returned_validator_is_synced_only_after_all_pages_of_a_long_listing` |
+| Budgets, 7 | A listing that was cut off after eight pages counted as compared. Seven slots of the second target nearly fill those. | The comparison continues after the last entry. A first fix continued at its slot, so one slot of eight pages would have blocked every start. | `returned_validator_is_synced_only_after_all_pages_of_a_long_listing` |
 | Packed commits, 8 | A key at another index confirmed its earlier shard of a certified report, over CE 232 and also CE 251. | The index's summary has the shard index. | `key_that_returns_at_another_index_…_of_a_certified_report` |
 | Files, 4 | One damaged page rebuilt up to 400 million records in one call, which stopped merges, expiry and the scrub. | The rebuild has the merges' budget for each call. | `a_damaged_run_is_rebuilt_in_steps_…`, `an_unfinished_rebuild_survives_…` |
 | Clients, 5 | An exception from a logging filter ended Python's dispatcher, and every later call hung. | It is printed. | `test_exception_of_a_logging_filter_does_not_block_later_calls` |
