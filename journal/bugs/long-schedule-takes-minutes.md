@@ -23,4 +23,4 @@ Both symptoms were gone in the next two runs, and a wiped validator became compl
 | Fault | Fix | Test |
 |---|---|---|
 | A receipt's eight authority handovers took one search each, of up to 4 s. Reads took 1 to 21 s, and one exceeded 30 s. | The last record is fetched first, and its reply has all handovers. Reads then took 1 to 5 s. The rosters in between are no longer asked, as in a submission. | Only the profile |
-| Any validator could fail the verification with `UnconfirmedRecord`, by sending an old signed record without a proof. | Such a record matters only if one of the receipt's epochs has no final record. | `unproven_old_record_does_not_fail_…` |
+| A read failed with `UnconfirmedRecord` for an old epoch that its receipt did not need. By reading, any validator could cause that by sending an old signed record without a proof. | Such a record matters only if one of the receipt's epochs has no final record. | None. A simulation with one stale validator also passed without the fix, and was removed. |

@@ -359,26 +359,6 @@ fn only_source_of_old_pages_misleads_no_client_about_a_later_page() {
     });
 }
 
-/// Host 0 is retired, and serves an old record that the receipt does not need. Its reply is the last.
-#[test]
-fn unproven_old_record_does_not_fail_the_verification_of_a_later_receipt() {
-    run_with(build_config(6), async |cluster| {
-        let successors = Vec::from_iter((0..5).map(|index| cluster.replace_validator(index, 1)));
-        cluster.append_record(100, |_| {});
-        cluster.publish_schedule().await;
-        cluster.restart(successors).await;
-        cluster.wait_for_slot(cluster.parameters().get_epoch_start(9)).await;
-        let package = prepare_small(cluster, 0);
-        let receipt = certify(cluster, &package).await.to_receipt();
-        cluster.kill(0..5);
-        serve_records(cluster, 0, cluster.schedule.copy_until(4), None);
-        let mut slow_link = cluster.link;
-        slow_link.delay = std::time::Duration::from_millis(400);
-        cluster.network.set_link(0, slow_link);
-        cluster.create_client().verify_receipt(receipt).await.unwrap();
-    });
-}
-
 /// The first roster's keys are retired too, and sign a head of their own epoch.
 #[test]
 fn retired_validators_prove_no_record_to_a_client_that_knows_their_successors() {
