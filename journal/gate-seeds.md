@@ -74,3 +74,6 @@ The range of 32a19a74 was stopped after 886 seeds. Every other incomplete range 
 ## A restart while the wall clock is set
 Seed 4222 of a later commit broke invariant 6, that no block's time is ahead of every correct clock, by 0.53 s. The network's time was 7,200 s ahead of the wall clocks. Four of six validators then restarted while their wall clocks were set forward, one of them by 0.53 s. Each added its saved offset to the new wall time, so two thirds showed a later time, and the network took the smallest of the four. That is the stated behaviour for two thirds of wrong clocks, and the check saw only wall clocks. It now also counts the time that a restarted process really shows, up to the network's time plus the step. A second reader rejected the first correction, which counted that limit for every restart.
 Later changes to the traffic give that seed another history, so the corrected check has not run on the failing one.
+
+## A floor that is adopted over slow links
+Seed 1002821 at 6ad59b39 reports a signature 533 ms after the signer's last slot, where the check allows 500. That signer's wall clock was 17 hours behind, so it had adopted its peers' floor, while its replies were slow. It takes the lower bound of that floor, which left it 730 ms behind until the links healed. The promise requires clocks within 500 ms, so it is not broken, and the check assumes more than the design gives. The check is unchanged, so such a seed can fail again.
