@@ -32,13 +32,15 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Checking the ledger's rules](ledger-model.md)
 - [The ledger's gate](ledger-gate.md)
 - [The ledger's cost at full count](ledger-cost.md)
-- [The switch to the ledger, and why it is not in the tree](ledger-switch.md)
+- [The switch to the ledger](ledger-switch.md)
+- [Slow leaders of the ledger](slow-leaders.md)
 - [Completeness follows the ledger](completeness.md)
 - [Retention and expired roots on the ledger](retention.md)
 - [The schedule in the ledger](ledger-schedule.md)
 - [Listings, followers and `Expired` by the ledger](ledger-clients.md)
 - [Reading the ledger, and its final order](final-order.md)
 - [The EVM verifier](evm-verifier.md)
+- [History beyond retention](archive.md)
 
 ## Guarantors and load
 
@@ -139,6 +141,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 
 ## CPU, memory and measurements
 
+- [Wake-ups and scans at full count](wake-ups.md)
 - [The baseline](baseline.md)
 - [The Reed-Solomon library](coding-library.md)
 - [Multi-lane Blake2b](hashing.md)
@@ -162,6 +165,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 
 ## Tests and reviews
 
+- [The checks of release 0.4.0](release-checks.md)
 - [One runner for the system tests, and CI in parallel](system-tests.md)
 - [Deterministic simulation and fuzzing](simulation.md)
 - [The cost of a seed](seed-cost.md)

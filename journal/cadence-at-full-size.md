@@ -127,3 +127,27 @@ The three clusters used 944 core-hours, of which half went into starting them. A
 
 ## Question for the fourth 256 machines
 The traces of the third run put a starved builder behind two thirds of the late heavy blocks. Since then the pacer catches up after a late wake-up, far fewer pushes are duplicates, the ledger's messages are calls, a chain leaves a group that adds no second signature, and a validator computes less. Do they remove both misses? One host cannot run 680 packages per second, and has no machines that are starved unevenly.
+
+## The fourth run, on busier machines
+One run of 6ad59b39, without LTO. The hypervisor withheld 17% of the median machine's CPU time, and 43% at p90. All 256 summaries exist, and every invariant holds. **Both misses remain.**
+
+| | No faults | 200 down |
+|---|---|---|
+| On time: heavy; light | **98.0%**; 99.01% | **97.65%**; 99.38% |
+| p50; p90; p99, ms | 373; 544; 1,199 | 397; 575; 1,086 |
+| p99 to finality at a follower: heavy; light, ms | **8,328; 6,947** | 7,945; **13,655** |
+
+Duplicate pushes fell from 29% to 6%. A validator computed for 455 ms per second (executor 190, verifying and storing 139, refine 107).
+
+| CPU time withheld from the builder's machine | Blocks | Late |
+|---|---|---|
+| Below 20% | 34,831 | 0.27% |
+| 20 to 50% | 14,017 | 1.6% |
+| More | 1,330 | 21% |
+
+Two faults made those stalls worse. A [stalled builder blamed every group](chain-submitter.md#a-builder-that-blames-every-group-for-its-own-stall), and a [follower](slow-leaders.md) waited 7 s for a dead validator or never caught up.
+
+## Questions for the last 256 machines
+1. Does the release meet `target-cadence`, with those two fixes?
+2. What are its figures for `target-internet`, against 7ca1b54f on the same machines, and for `target-two-cpus`, which has never run?
+3. Do the packed commits keep every assured shard through a real power loss? One host cannot drop a kernel's unsynced writes. That needs only 25 of the machines, so the others are given back first.

@@ -1,15 +1,13 @@
-# The switch to the ledger, and why it is not in the tree
+# The switch to the ledger
 
 ## State
-**The switch is not in the tree, and neither is the work on top of it:** the direct path, calls, packed commits, the transposed publish, files of any size, the EVM verifier and the gateway's commitments. Commit 9c35087f removes them, and `git revert 9c35087f` restores them. Their last change of code is e7770fb3, on which `.ci/run` passed. The journal's pages on those subjects describe that commit.
+The switch is part of release 0.4.0. It was taken out of the tree twice, by 32dd1d0f and 9c35087f, because its gate did not hold.
 
-| Condition of the gate | Result |
-|---|---|
-| 2,000 new seeds | It holds at c40de102 and at d81ab103. Of 886 later seeds, one failed by a fault of its check. No range ran on e7770fb3. See [the seeds](gate-seeds.md). |
-| Every package of `full-count` inside its slot | It holds in three of three runs of 14 slots, and in one whole run. An earlier whole run collapsed. |
-| At most 12 more CPU-seconds per slot | **It costs 13.4 more** on a CPU without AVX-512. See [the cost](ledger-cost.md#third-attempt). |
-
-At e7770fb3, `cadence`, `cadence-crash` and `cadence-relays` each passed their one run on an idle host, with every package on time. The p99 of the worst class was 497, 675 and 719 ms. Its README has 9 known issues.
+| Attempt | Seeds | `full-count`, CPU-seconds per slot above 7ca1b54f, of 12 allowed |
+|---|---|---|
+| dacbaa18 | 12 of 2,000 failed | 14.5 |
+| e7770fb3 | [2,000 passed, twice](gate-seeds.md), at earlier commits | [13.4](ledger-cost.md#third-attempt) |
+| 0.4.0 | See [the release's checks](release-checks.md). | [-0.2](ledger-cost.md#the-gate-holds) |
 
 The rest of this page describes the first attempt. Its failing seeds and tests, and the findings of its client review, are fixed.
 

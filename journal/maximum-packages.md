@@ -110,3 +110,14 @@ Split the engine only if its task then fills one CPU.
 
 The sample's profile is as flat as before. In percent of the executor: `sendmsg` 9, decryption and encryption 8, `recvmmsg` 5, the six largest copies in user space 9, and signing 3. The transport's task has 61 of the 100,
 which is about half a CPU, so several engines were again not built. Each handler signs its assurance alone, and could share a batch with the others of its commit.
+
+## Against 7ca1b54f, on a contended machine
+7ca1b54f and 16bc1d71 alternated on one 32-core EPYC machine. Its CPUs waited 193, 70 and 73 s for the hypervisor in the old runs, and 81, 1,080 and 302 s in the new ones, so **these runs show neither a gain nor its absence**. Cells are the p99 of the worst class in ms.
+
+| Scenario | 7ca1b54f | 16bc1d71 |
+|---|---|---|
+| `full-size --slots 9` | 581, 613, 759 | 774, 3,584, 657 |
+| `target-internet --sample-groups 3 --mtu 1452` | 1,203; two runs did not start | 1,075, 2,385, 1,503 |
+| `full-size-wan --slots 9 --mtu 1452` | 1,320, 1,182, 1,271 | 1,181, 1,297, 1,384 |
+| `fast-links --slots 9` | 155, 134, 120 | 138, 160, 176 |
+| `target-double --sample-groups 1 --slot-ms 2000`, inside the slot | 12.5%, 100%; one did not start | 100%, 87.5%, 31% |
