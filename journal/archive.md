@@ -45,6 +45,7 @@ Only `coreguard-archive` depends on it, so the testbed, the Python module and th
 - On paper: any validator may skip the events of expired packages, and the writer believed the first. That would have unlinked all earlier history. It now needs 16 refusals, or those of all validators.
 - On paper: `--verify` replaced a damaged record by a fresh one without the report, which had expired. It now keeps such a record.
 - On paper: asking the archive before the strict rules would have turned a 418 for an ancient event into a 404 that stalls the chain.
+- A second reader found four more: `proof` trusted retired signatures, a validator one block behind looked like a fork, a real fork went unnoticed because only counts were compared, and a store could invent a dispute.
 - An independent test found that every get of version 1 failed once the schedule had ended and one validator was down, because a read of the ledger needs all of them to confirm that end. Gets, proofs and the writer now use the last roster for one retention period, as a count of holders does, and take only "certified" from it. Retired keys could then have an input served that others reject, which version 0 always allowed. The final order still waits.
 
 ## Times

@@ -30,3 +30,7 @@ A put now waits for the ledger, so 1,000 per second are about 2,100 open connect
 | 2 | 7 | 3.8 s | 5.7 s | 5 s | 239 MB |
 
 No put failed. The highest rate was not searched for.
+
+## A repetition
+
+Three more runs of that benchmark, on a host with a load average of 200 to 700. The first ended with a reset connection: the listen backlog was Tokio's 128, which a stall of 130 ms fills. It is now 8,192. The second, beside six tests on processes, reached the limit of 8,192 waiting puts and got 429. The third carried all 18,000 puts with a median of 2.4 s, a maximum of 5.0 s and 184 MB.

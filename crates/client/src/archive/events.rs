@@ -33,21 +33,39 @@ impl Client {
         &self,
         key: GuaranteeKey,
     ) -> Result<VerifiedGuarantee, Error> {
+        let (locations, mut found) = (self.get_archive()?.load_locations(key).await?, Vec::new());
+        let (reader, unconfirmed) = self.select_certification_reader().await?;
+        for &location in locations.iter().take(2) {
+            match (reader.verify_location(key, location).await, &unconfirmed) {
+                (Ok(guarantee), _) => found.push(guarantee),
+                (Err(error), None) => return Err(error),
+                (Err(error), Some(_)) => return Err(unconfirmed.unwrap_or(error)),
+            }
+        }
+        match (key, &found[..]) {
+            (GuaranteeKey::Package(hash), [first, second])
+                if first.report_hash() != second.report_hash() =>
+            {
+                Err(Error::Disputed(hash))
+            }
+            _ => Ok(found.swap_remove(0)),
+        }
+    }
+
+    /// Returns the guarantee that the event at `location` has certified, if it has `key`.
+    async fn verify_location(
+        &self,
+        key: GuaranteeKey,
+        (core, index): Location,
+    ) -> Result<VerifiedGuarantee, Error> {
         let archive = self.get_archive()?;
-        let locations = archive.load_locations(key).await?;
-        let (core, index) = locations[0];
         let describe_damage = || ArchiveError::Damaged(archive.get_key_path(key));
         self.check_core(core).map_err(|_| describe_damage())?;
-        let (reader, _) = self.select_certification_reader().await?;
-        let page = reader.fetch_events(core, index..index.saturating_add(1)).await?;
+        let page = self.fetch_events(core, index..index.saturating_add(1)).await?;
         let event = page.range.events.first().filter(|event| event.kind == EventKind::Certified);
         let guarantee =
             self.read_archived_guarantee(index, event.ok_or_else(describe_damage)?.entry).await?;
-        match key {
-            _ if !key.is_match(&guarantee) => Err(describe_damage().into()),
-            GuaranteeKey::Package(hash) if locations.len() > 1 => Err(Error::Disputed(hash)),
-            _ => Ok(guarantee),
-        }
+        Ok(Some(guarantee).filter(|each| key.is_match(each)).ok_or_else(describe_damage)?)
     }
 
     /// Returns the archived guarantee of `entry`, which the event at `event_index` has certified.
@@ -81,10 +99,13 @@ impl Client {
         self.fetch_epochs(epochs.clone()).await.map(|()| epochs)
     }
 
-    /// Returns the proof that was archived with `entry`. Its voters may have retired since.
+    /// Returns the proof that was archived with `entry`. Its voters may have retired since, so its
+    /// event is also verified against the present ones.
     pub(crate) async fn read_archived_proof(&self, entry: Entry) -> Result<FinalityProof, Error> {
         let (archive, key) = (self.get_archive()?, GuaranteeKey::Report(entry.report_hash.into()));
-        let location = (entry.core, archive.load_locations(key).await?[0].1);
+        let location @ (core, index) = (entry.core, archive.load_locations(key).await?[0].1);
+        let page = self.fetch_events(core, index..index.saturating_add(1)).await?;
+        let expected = page.range.events.first().copied().filter(|event| event.entry == entry);
         let (record, _) = archive.load_event(self.parameters(), location).await?;
         let (keys, voter_epoch) =
             (archive.load_voter_keys(&record.keys_hash).await?, record.head.header.voter_epoch);
@@ -98,7 +119,7 @@ impl Client {
                 keys,
                 records: schedule.get_excerpt(&[voter_epoch]),
             };
-            (proof.verify(&schedule).ok()?.event.entry == entry).then_some(proof)
+            (proof.verify(&schedule).ok()?.event == expected?).then_some(proof)
         };
         let proof = run_blocking(Pool::Short, verify).await;
         Ok(proof.ok_or_else(|| ArchiveError::Damaged(archive.get_event_path(location)))?)

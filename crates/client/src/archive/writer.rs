@@ -3,7 +3,7 @@
 //! The progress is written after all objects of a batch, and every other object has the same meaning
 //! whoever writes it. So a crash repeats one batch, and several writers may share a store.
 
-use std::{collections::BTreeMap, ops::Range, sync::Arc};
+use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use coreguard_coding::Exports;
@@ -16,6 +16,7 @@ use coreguard_protocol::{
 use coreguard_recovery::{Error::InvalidEncoding, SegmentSelection};
 use coreguard_runtime::{ByteBudget, Pool, run_blocking};
 use futures::future::try_join_all;
+use tokio::time::timeout;
 
 use super::{
     ArchiveError, ArchiveProgress, ArchiveSelection, ArchiveStore,
@@ -27,6 +28,9 @@ use crate::{Client, Error, PackageFilter, Source, ledger::ProvenEvents};
 
 /// The bundles and exports that are in progress. It admits three of the largest packages.
 const MAX_ACTIVE_LEN: usize = 80 << 20;
+/// The validator that answers may be behind the one that has supplied the archive's last event.
+const MAX_AWAITED_HEAD_COUNT: usize = 4;
+const HEAD_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Outcome {
@@ -51,8 +55,6 @@ pub struct ArchiveWriter {
     progress: ArchiveProgress,
     saved_progress: Option<ArchiveProgress>,
     saved_keys_hash: Option<Hash>,
-    /// Whether it may replace the records of complete events, which needs confirmed validators.
-    is_verifying: bool,
     budget: ByteBudget,
     copied_count: u64,
     lost_count: u64,
@@ -93,7 +95,6 @@ impl ArchiveWriter {
             progress,
             saved_progress,
             saved_keys_hash: None,
-            is_verifying: false,
             budget: ByteBudget::new(MAX_ACTIVE_LEN),
             copied_count: 0,
             lost_count: 0,
@@ -122,7 +123,6 @@ impl ArchiveWriter {
 
     /// Makes every passed event pending, so that its objects are verified, and copied again if needed.
     pub fn schedule_verification(&mut self) {
-        self.is_verifying = true;
         self.progress.lost.clear();
         if !self.progress.indices.is_empty() {
             self.progress.pending.insert(self.progress.indices.clone());
@@ -133,27 +133,60 @@ impl ArchiveWriter {
     /// unavailable package becomes pending, and an expired one is logged and becomes lost. After an
     /// error or a cancellation, the next call continues.
     pub async fn copy_to_head(&mut self) -> Result<(), Error> {
-        self.client = match self.base_client.select_certification_reader().await? {
-            (_, Some(unconfirmed)) if self.is_verifying => return Err(unconfirmed),
-            (reader, _) => reader,
-        };
-        self.client.fetch_ledger_head().await?;
-        let head = self.client.fetch_stored_events(self.core, u64::MAX..u64::MAX).await?;
-        let (start, end) = (self.progress.indices.end, head.summary.event_count);
-        if start > end {
-            return Err(Error::LedgerFork { core: self.core, height: head.header.height });
+        let unconfirmed;
+        (self.client, unconfirmed) = self.base_client.select_certification_reader().await?;
+        let pending = Vec::from_iter(self.progress.pending.iter().cloned());
+        match (self.copy_new_events().await, unconfirmed) {
+            // Validators that may have been replaced prove no fork, and replace no record.
+            (Err(Error::LedgerFork { .. }), Some(error)) => return Err(error),
+            (Ok(()), Some(error)) if !pending.is_empty() => return Err(error),
+            (result, _) => result?,
         }
-        let pending = self.progress.pending.iter().cloned();
-        for mut indices in Vec::from_iter(std::iter::once(start..end).chain(pending)) {
+        for mut indices in pending {
             while !indices.is_empty() {
-                let batch_end = Box::pin(self.copy_batch(indices.clone())).await?;
-                self.progress.indices.end = self.progress.indices.end.max(batch_end);
-                self.save_progress().await?;
-                indices.start = batch_end;
+                indices.start = Box::pin(self.copy_batch(indices.clone())).await?;
+                // A verification can take longer than the retention.
+                self.copy_new_events().await?;
             }
         }
-        self.is_verifying = false;
+        Ok(())
+    }
+
+    async fn copy_new_events(&mut self) -> Result<(), Error> {
+        let end = Box::pin(self.fetch_event_count()).await?;
+        while self.progress.indices.end < end {
+            let indices = self.progress.indices.end..end;
+            self.progress.indices.end = Box::pin(self.copy_batch(indices)).await?;
+            self.save_progress().await?;
+        }
         self.save_progress().await
+    }
+
+    /// Returns the core's number of events, at a head that is not behind the archive.
+    async fn fetch_event_count(&self) -> Result<u64, Error> {
+        let (client, core) = (&self.client, self.core);
+        client.fetch_ledger_head().await?;
+        for _ in 0..MAX_AWAITED_HEAD_COUNT {
+            let CoreEvents { header, summary, .. } =
+                client.fetch_stored_events(core, u64::MAX..u64::MAX).await?;
+            if summary.event_count >= self.progress.indices.end {
+                return Ok(summary.event_count);
+            }
+            let last = self.load_last_event().await?;
+            if last.is_some_and(|range| range.events[0].height <= header.height) {
+                return Err(Error::LedgerFork { core, height: header.height });
+            }
+            let _ = timeout(HEAD_TIMEOUT, client.wait_for_ledger_head(header.get_position())).await;
+        }
+        Err(Error::LedgerUnavailable)
+    }
+
+    /// Returns the last event that the archive has passed, unless it is unreadable.
+    async fn load_last_event(&self) -> Result<Option<EventRange>, Error> {
+        let Some(index) = self.progress.indices.clone().next_back() else { return Ok(None) };
+        let load =
+            self.client.get_archive()?.load_event(self.client.parameters(), (self.core, index));
+        Ok(ignore_fault(load.await)?.map(|(_, range)| range))
     }
 
     async fn save_progress(&mut self) -> Result<(), Error> {
@@ -180,6 +213,12 @@ impl ArchiveWriter {
         } else {
             None
         };
+        if let Some(ProvenEvents { page, .. }) = proven.as_ref().filter(|_| is_new)
+            && let Some(last) = self.load_last_event().await?
+            && last.verify_before(&page.range).is_err()
+        {
+            return Err(Error::LedgerFork { core, height: page.header.height });
+        }
         let batch = match proven {
             Some(proven) => self.copy_events(proven).await?,
             None => match client.restore_events(core, deleted.clone(), page).await {

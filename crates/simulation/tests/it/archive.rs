@@ -263,9 +263,67 @@ fn order_that_retired_keys_have_signed_is_refused() {
 
         replace_all_validators(cluster).await;
         assert_eq!(follow_core(&create_reader(cluster, &store), 1, 6).await.unwrap(), hashes);
+        let client = create_reader(cluster, &store);
+        let guarantee =
+            client.find_archived_guarantee(GuaranteeKey::Package(hashes[1])).await.unwrap();
         swap_first_events(cluster, &store, &keys);
+        let path = store.find_path(&to_hex(&guarantee.report_hash())[4..]);
+        store.objects.lock().insert(path, codec::encode(&(0_u16, 0_u64)));
+        let error = client.wait_for_finality_proof(&guarantee).await.unwrap_err();
+        assert!(matches!(error, Error::Archive(ArchiveError::Unlinked { .. })), "{error}");
         let error = follow_core(&create_reader(cluster, &store), 1, 1).await.unwrap_err();
         assert!(matches!(error, Error::Archive(ArchiveError::Unlinked { .. })), "{error}");
+    });
+}
+
+#[test]
+fn writer_reports_a_fork_but_not_a_validator_that_is_behind() {
+    run_with(create_config(), async |cluster| {
+        let store = Arc::new(MemoryStore::default());
+        post_packages(cluster, 1).await;
+        copy_core(cluster, &store).await;
+        // The last head and event count, and whether the validators send those once more.
+        let replay = Arc::new(Mutex::new(([None, None], false)));
+        for host in cluster.list_hosts() {
+            let replay = replay.clone();
+            rewrite_reads(cluster, host, move |reply| {
+                let (replies, is_behind) = &mut *replay.lock();
+                let index = match reply.answer {
+                    ReadAnswer::Head => 0,
+                    ReadAnswer::Ranges(_) => 1,
+                    _ => return Some(codec::encode(&reply)),
+                };
+                if !*is_behind {
+                    replies[index] = Some(codec::encode(&reply));
+                }
+                *is_behind &= index == 0;
+                replies[index].clone()
+            });
+        }
+        copy_core(cluster, &store).await;
+        let old_replies = replay.lock().0.clone();
+        post_packages(cluster, 1).await;
+        copy_core(cluster, &store).await;
+        *replay.lock() = (old_replies, true);
+        assert_eq!(copy_core(cluster, &store).await.indices, 0..2);
+        assert!(!replay.lock().1);
+
+        swap_first_events(cluster, &store, &[]);
+        post_packages(cluster, 1).await;
+        let result = open_writer(cluster, &store).await.copy_to_head().await;
+        assert!(matches!(result, Err(Error::LedgerFork { core: 0, .. })), "{result:?}");
+    });
+}
+
+#[test]
+fn store_cannot_invent_a_dispute() {
+    run_with(create_config(), async |cluster| {
+        let (store, packages) = (Arc::new(MemoryStore::default()), post_packages(cluster, 2).await);
+        copy_core(cluster, &store).await;
+        let path = store.find_path(&to_hex(&packages[0].hash())[4..]);
+        store.objects.lock().insert(path, codec::encode(&vec![(0_u16, 0_u64), (0, 1)]));
+        let error = read_package(&create_reader(cluster, &store), &packages[0]).await.unwrap_err();
+        assert!(matches!(error, Error::Archive(ArchiveError::Damaged(_))), "{error}");
     });
 }
 
