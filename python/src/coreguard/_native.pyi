@@ -44,6 +44,7 @@ __all__ = [
     "is_segment_proven",
     "load_secret_key",
     "receive_message",
+    "split_extrinsics",
     "start_runtime",
     "verify_file_receipt",
     "verify_receipt",
