@@ -141,8 +141,74 @@ also ran on ext4, and passed, as did `alt_da.py` and `ledger.py`. The testbed's 
 In `liars-batches`, one of 387 works got no receipt, and the run took 446 slots where others took about 180. The check permits that only
 if colluding mocks had a false report distributed for the package. A passing run deletes its trace, so this was not examined further.
 
+## A fourth check: the ledger, chains, commitments and the archive
+
+A tester who had written none of the code compared the documents with the promises of 0.2.0 and 0.3.0. The brief's five
+promises had no new condition. Three others were weaker without a line in the changelog: a starting validator assures only
+with a quorum, a jump of the monotonic clocks can shorten retention, and a validator that is rolled back counts as faulty.
+
+### What the check gained
+
+Every scripted profile with load now also has these clients.
+
+| Client | What is compared |
+|---|---|
+| Four `follow --final`: live, killed at random, late, and late on some cores | One report per position, no gap, no repeat, each receipt present, and no expired package |
+| `proof` | An own verifier with arkworks, since coreguard uses blst. Its position must be the followers', and each height has one hash. |
+| The gateway | Ranges, the event behind each commitment, and 418 for a false one with a valid checksum |
+
+The verifier was written from `crates/ledger`, because no document has the header's bytes. So it is independent in its
+libraries, and not in its reading of the format. After a passing run, 28 checks must fail on a falsified copy of the trace. That
+shows that the checker sees a wrong answer. No defect was planted in the binary.
+
+| Profile | Fault |
+|---|---|
+| `leaders` | It computes the leaders of the next rounds, and kills, pauses, isolates, wipes or rolls them back, or splits the network. Two `ChainSubmitter`s are killed meanwhile, and caches are off. At the end, R validators with all restored disks must supply the data. |
+| `leaders-liars` | The same beside two mocks, which now also lie on CE 216, 252 and 255 |
+| `leaders-old` | The same with 105 validators, whose first packages are three years old |
+| `lost-keys` | A third of the keys are lost, and the guide's recovery runs under load. |
+| `refills` | Each validator is wiped in turn after two retention periods, beside an idle core and two archive writers that are killed. |
+| `upgrade-guide`, `upgrade-expiry` | The changelog's steps from 7ca1b54f with 24 validators, and with 12 while packages expire |
+
+`publish-transposed` is listed again. The reference refiner already had its layout.
+
+### What it found
+
+No run gave a wrong answer or lost data.
+
+| Finding | Cause | Outcome |
+|---|---|---|
+| After the schedule had ended, one validator that was down made every get of the gateway 503. 0.3.0 served them. | A commitment of version 1 needs a trusted head, and that needed every validator to confirm the end. | Fixed in `9d25cc52` |
+| At a restart of the old network, each validator went from 40 to 625 MB. With 105 of them, the host ran out of memory. | The inventory kept one element for each slot between its oldest and newest anchor. A halt does not count for retention, so that span has no bound. | Fixed in `593c1e17`: 66 MB at most |
+
+The first was no violation of any check. It showed as eight failed reads in `lost-keys`, once the summary printed the
+causes of failed reads. Wrong guess: the bugs would be in the rounds or in the followers' cursors, which were read most closely.
+
+The upgrade's steps worked as written. A batch was ready within 2.5 s. Three things are not in them: how to see that no
+replacement is in progress, that the long horizon of step 3 also delays every later edit, and that a reshuffle can make
+more than six batches. These experiments ran once each, and passed: a rolling rollback and a second upgrade under load, a
+schedule that ends with four of nine validators upgraded, and a file of 90 MB that was changed and cut between killed submissions.
+
+### Errors of the check
+
+| Failure | Change |
+|---|---|
+| `liars-expiry` and `floors` abandoned no package. Builders were killed at a fixed time or at a warning about their clock, before they had sent. | The timer starts at the first log line that names a package. `liars-expiry` then had 1 to 3 contested packages, which is still few. |
+| The `liars` profiles sent no lie on CE 200 once mocks served CE 252. | A phase kills a mock's co-guarantors and sends long packages. |
+| `client-clocks` failed a listing that was complete and then ended with the error of a clock that is a month ahead. It had passed whenever the poll came before the exit. | It accepts that error after all packages or none. |
+| The falsified anchor of `leaders-old` was within its 47 million slots. | It adds 2^32. |
+| In `upgrade-expiry`, one package's retention of 60 s ended before the first block, so it never got `Expired`. The changelog says so. | Retention is 150 s. |
+
+The first five runs had a load average of 400 to 1,000 and no scheduler group of their own. Blocks took several seconds,
+the schedule ended, and their checks of liveness failed, as did two followers whose cursors expired. Their other checks held.
+In `liars-batches`, one of 35 requests had no reply within 8 s at a load average of 300, which was not traced.
+
+### The final runs
+
+FINAL
+
 ## Not covered
 
-Power loss of a real device, which may tear or reorder writes, more than 150 validators, several hosts, and partitions in which the small side keeps
-its internal links: the testbed's `partition` isolates each validator. That is why only reading
-found the first check's (1) and (4).
+Power loss of a real device, which may tear or reorder writes, more than 150 validators, and several hosts. No mock takes
+part in the ledger's rounds, so only the simulation has leaders and voters that lie. The black box does not check S3, the
+EVM contract, Nitro, the strict rules, or chains of PVM programs.
