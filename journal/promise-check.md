@@ -205,7 +205,21 @@ In `liars-batches`, one of 35 requests had no reply within 8 s at a load average
 
 ### The final runs
 
-FINAL
+All used release builds without LTO, on a shared host with a load average of 50 to 800, and data on a tmpfs.
+
+```sh
+checks/install && cd checks
+../.venv/bin/python -m blackbox ../target/release/coreguard PROFILE --seed 31
+../.venv/bin/python -m blackbox ../target/release/coreguard upgrade-guide --seed 31 --previous-binary ../target/releases/7ca1b54f/coreguard
+```
+
+| Commit | Seed | Profiles | Result |
+|---|---|---|---|
+| `93be63f2`, `3f54e06d` | 11, 21, 22 | All that the rows below do not name, apart from `links-relays`, `mtu` and `mtu-loopback`, which did not run | Passed, some after the changes above |
+| `79075a36` | 31 | `leaders`, `leaders-liars`, `leaders-old`, `lost-keys`, `refills`, `upgrade-guide`, `liars-third`, `liars-batches` | All passed in their first run, with 5,070 receipts. 12,451 of 12,454 reads succeeded. |
+| `c53d2f76` | 41 | `years`, `refills` | Both passed. In `years`, 8 of 570 reads failed for lack of a schedule record, which was not traced. |
+
+The upgrades ran only from 7ca1b54f. `ledger.py` and `alt_da.py` did not run.
 
 ## Not covered
 
