@@ -35,7 +35,7 @@ pub fn resume_ledger(cluster: &Cluster) {
 }
 
 /// Leaves the validators as in an upgrade, before the ledger's first block.
-async fn remove_ledger(cluster: &mut Cluster) {
+pub async fn remove_ledger(cluster: &mut Cluster) {
     cluster.list_hosts().for_each(|host| cluster.wipe_disk(host));
     halt_ledger(cluster);
     cluster.restart(cluster.list_hosts()).await;

@@ -10,7 +10,7 @@ use coreguard_refine::BuiltinRefiner;
 use coreguard_simulation::{Cluster, ClusterConfig, FaultyPeer, HostIndex, TestPackage};
 
 use crate::{
-    ledger_halts::{halt_ledger, resume_ledger},
+    ledger_halts::{halt_ledger, remove_ledger, resume_ledger},
     support::*,
 };
 
@@ -225,6 +225,27 @@ fn upgraded_successors_assure_before_the_first_block() {
         certify_small(cluster, 0).await;
         certify(cluster, &old_package).await;
         assert_eq!(cluster.get_host(2).get_status().unwrap().ledger.head, None);
+    });
+}
+
+/// An open bug: see `journal/gate-seeds.md`.
+#[test]
+#[should_panic(expected = "the package stays undecided")]
+fn package_that_loses_a_third_of_its_holders_before_the_first_block_is_certified() {
+    run_with(ClusterConfig::new(1, 9), async |cluster| {
+        remove_ledger(cluster).await;
+        let others = list_non_guarantors(cluster, 0);
+        cluster.kill(others[..2].to_vec());
+        let packages = [certify_small(cluster, 0).await];
+        cluster.wait_slots(25).await;
+        cluster.kill(cluster.list_hosts());
+        others[2..5].iter().for_each(|&host| cluster.wipe_disk(host));
+        resume_ledger(cluster);
+        cluster.restart(cluster.list_hosts()).await;
+        cluster.wait_slots(80).await;
+        assert!(cluster.observer.get_ledger_state().header().height > 0);
+        assert_eq!(count_holders(cluster, &packages), 9);
+        assert!(cluster.observer.is_certified(&packages[0]), "the package stays undecided");
     });
 }
 

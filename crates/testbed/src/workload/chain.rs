@@ -36,12 +36,15 @@ impl Builder {
                 timeout: Duration::MAX,
                 ..self.get_measured_options(planned, &trace)
             };
-            let pending =
-                timeout(self.get_remaining_time(last), chain.submit_block(*work, options)).await;
+            // A block after one that was not submitted would import from the wrong parent.
+            let is_next = chain.next_index() == index as u64;
+            let submission =
+                timeout(self.get_remaining_time(last), chain.submit_block(*work, options));
+            let pending = if is_next { submission.await.ok() } else { None };
             let remaining_time = self.get_remaining_time(planned);
             confirmations.spawn(async move {
                 let confirmation = match pending {
-                    Ok(pending) if !remaining_time.is_zero() => {
+                    Some(pending) if !remaining_time.is_zero() => {
                         timeout(remaining_time, async { pending?.await }).await.ok()
                     }
                     _ => None,
