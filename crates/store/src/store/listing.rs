@@ -139,7 +139,14 @@ impl Store {
         let Some(row) = select_current(&rows).next() else { return indexed.map(|()| None) };
         let Some(mut record) = self.read_head(row.location)? else {
             // `find` reports the damage, and returns any other record of the report.
-            return Ok(self.find(Key::Report(position.1))?.into_iter().next());
+            let mut other = self.find(Key::Report(position.1))?.into_iter().next();
+            // An older copy of the same shard may have been superseded because it is damaged.
+            if let Some(other) =
+                other.as_mut().filter(|other| other.shard_index() == row.shard_index)
+            {
+                other.layout.shard_index = None;
+            }
+            return Ok(other);
         };
         if self.damage.lock().get(row.location).is_some() {
             record.layout.shard_index = None;

@@ -72,6 +72,25 @@ fn a_damaged_head_is_reported_through_any_key_and_unlisted() {
 }
 
 #[test]
+fn a_superseded_shard_does_not_replace_a_repair_whose_head_is_damaged() {
+    let (disk, store, records) = create_filled_disk(3, 30);
+    let (record, position) =
+        (&records[4], (records[4].entry.anchor_slot, records[4].entry.report_hash));
+    let original = locate_shard(&disk, record);
+    flip_byte(&disk, &original.path, original.range.start);
+    store.append(&records[4..5]).unwrap();
+    let repair = locate_shard(&disk, record);
+    assert_ne!((&repair.path, &repair.range), (&original.path, &original.range));
+    flip_byte(&disk, &repair.path, repair.range.start - 1);
+
+    let get_shard_index = || store.find_at(position).unwrap().unwrap().shard_index();
+    assert_eq!(get_shard_index(), None);
+    store.append(&records[4..5]).unwrap();
+    assert_eq!(get_shard_index(), record.shard.as_ref().map(|shard| shard.index));
+    assert_stored(&store, &records);
+}
+
+#[test]
 fn the_scrub_visits_each_record_once_per_cycle_and_names_destroyed_ones() {
     let (disk, store, records) = create_filled_disk(4, 200);
     let location = locate_shard(&disk, &records[150]);
