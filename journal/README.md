@@ -141,6 +141,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 
 ## CPU, memory and measurements
 
+- [Figures of earlier releases](earlier-figures.md)
 - [Wake-ups and scans at full count](wake-ups.md)
 - [The baseline](baseline.md)
 - [The Reed-Solomon library](coding-library.md)

@@ -151,3 +151,32 @@ Two faults made those stalls worse. A [stalled builder blamed every group](chain
 1. Does the release meet `target-cadence`, with those two fixes?
 2. What are its figures for `target-internet`, against 7ca1b54f on the same machines, and for `target-two-cpus`, which has never run?
 3. Do the packed commits keep every assured shard through a real power loss? One host cannot drop a kernel's unsynced writes. That needs only 25 of the machines, so the others are given back first.
+
+## The release's run
+One run of 53d4f54d with LTO. [The manual](../docs/performance.md#blocks-every-500-ms) has its table. The hypervisor withheld 10% of the median machine's CPU time, and 37% at p90. **Heavy blocks miss the target, with 96.7% in both phases.**
+
+| ms from the due time, no faults | p50 | p90 | p99 of the traced | Limit: p50; p99 |
+|---|---|---|---|---|
+| The second signer has admitted it | 59 | 109 | 197 | 42; 90 |
+| It has the bundle | 70 | 134 | 470 | 48; 117 |
+| It has refined | 120 | 220 | 544 | 89; 204 |
+| It has signed | 125 | 229 | 554 | |
+| **The builder has the receipt** | **331** | **471** | **896** | **197; 353** |
+
+In each second, a validator computed for 373 ms (executor 153, verifying and storing 105, refine 101), waited 168 ms for a CPU, synced for 133 and sent for 41. That is 0.40 ms per package beside refine, against an aim of 0.12. The fastest 90% spent 199 ms between the second signature and the receipt, against a limit of about 110.
+
+Six rollups on four machines that lost 51 to 66% of their CPU time had 638 of the 848 late blocks. Without them, the heavy blocks have 99.50% and 99.70% on time, and a p99 of 792 and 767 ms. Two of the six never recovered. **The fix for a stalled builder did not end its duplicates:** on those machines a block still became up to 11 packages. That was not traced. Moves after refusals and after 3 s of failed probes remain possible.
+
+**Invariant 3 failed for three blocks of one of those rollups,** as "guaranteed, but its parent is not". Their predecessors had no package at all. By reading, the testbed gives up waiting for a free position at the end of a run, and then submitted a later block in its place, which imported from an earlier one. It now submits nothing after a skipped block. That fix has not run at full size.
+
+### What stands in the way
+| Obstacle | Next |
+|---|---|
+| A builder on a starved machine | Bound a chain's duplicates by what its uplink has delivered. Reproduce it with a builder that has a third of the rate that it needs. |
+| From the second signature to the receipt | The assurer's commit, its sync and three hand-overs between threads |
+| CPU time | BLS takes about 8 ms per block. The rest of the profile is flat. |
+
+### Maximum packages on the same machines
+`target-internet` ran once on each of 53d4f54d and 7ca1b54f, both without LTO, and `target-two-cpus` once with it. [The manual](../docs/performance.md#maximum-packages) has the results. The medians are equal within 3%, so the halves show no gain there. The executor took 538 ms per slot against 510, and the pool `short` 163 against 117, which the ledger's six blocks per slot can explain. During `target-two-cpus` one machine stopped answering, and its summary and another's are missing.
+
+The two clusters used 783 core-hours.

@@ -77,3 +77,6 @@ Later changes to the traffic give that seed another history, so the corrected ch
 
 ## A floor that is adopted over slow links
 Seed 1002821 at 6ad59b39 reports a signature 533 ms after the signer's last slot, where the check allows 500. That signer's wall clock was 17 hours behind, so it had adopted its peers' floor, while its replies were slow. It takes the lower bound of that floor, which left it 730 ms behind until the links healed. The promise requires clocks within 500 ms, so it is not broken, and the check assumes more than the design gives. The check is unchanged, so such a seed can fail again.
+
+## The release's seeds
+[The release's checks](release-checks.md#seeds) have the last ranges, and the open bug of a package from before the first block.
