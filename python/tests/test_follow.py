@@ -40,6 +40,10 @@ async def read_hashes(follower, count):
         return [(await anext(follower)).report.hash for _ in range(count)]
 
 
+def get_first_retained_slot(devnet):
+    return run_cli("status", network=devnet.network_path, samples=0)["first_retained_slot"]
+
+
 async def test_cursor_passes_between_followers_and_the_cli(devnet, client, tmp_path):
     expected = await submit_blocks(devnet, client, [0, 1, 0], "past")
     builder = devnet.key.public_key().public_bytes_raw()
@@ -117,8 +121,12 @@ async def test_cursor_expires_after_retention():
             follower = client.follow_packages(Cursor.create(devnet.network, [0]))
             await read_hashes(follower, 1)
             parameters = devnet.network.parameters
-            end_slot = parameters.get_retention_end_slot(parameters.get_current_slot())
-            await devnet.wait_for_slot(end_slot + 2)
+            slot = parameters.get_current_slot()
+            await devnet.wait_for_slot(parameters.get_retention_end_slot(slot) + 2)
+            # The ledger ends retention, and it lags behind the clock by the length of any halt.
+            async with asyncio.timeout(60):
+                while await asyncio.to_thread(get_first_retained_slot, devnet) <= slot + 2:
+                    await asyncio.sleep(0.25)
             with pytest.raises(ExpiredCursorError) as raised:
                 await read_hashes(client.follow_packages(follower.cursor), 1)
             assert raised.value.next_cursor is None
