@@ -3,7 +3,12 @@
 [The promise check](promise-check.md), [the system tests and the fuzzing](switch-checks.md) and [the changed tests](changed-tests.md) have their own pages.
 
 ## Seeds
-@@SEEDS@@
+| Commit | First seed | Seeds | Failed |
+|---|---|---|---|
+| e7770fb3, with other names | 1000000 | 833 | 0 |
+| 6ad59b39 | 1002000 | 1,085 | 1 |
+| 53d4f54d | 1010000 | 5,473 | 3 |
+| The same with the fix below, which is the release's validator | 1020000 | 3,739 | 0 |
 
 | Seed | Violation | Result |
 |---|---|---|
@@ -29,4 +34,19 @@
 The check of the disks failed to run after the first two losses, because it took the journals of interrupted submissions for receipts. Repair could therefore have restored shards that those two lost. On one host, the check reports every shard of an emptied disk.
 
 ## Scenarios on one host
-@@SCENARIOS@@
+Each ran once, on a Xeon host that seeds, compilers or tests shared, and passed with its bounds.
+
+| Commit | Scenarios |
+|---|---|
+| 53d4f54d | `cadence`, `cadence-crash`, `cadence-relays`, `cadence-sample --sample-groups 3`, `slow-assurers`, `repair`, `followers` |
+| e7770fb3 | `overload`, `dead-groups`, `rotation` |
+
+`slow-assurers` had failed at e7770fb3, at a load average of up to 900 and with a mean of 0.7 s for a sync of the signing log. [The manual](../docs/performance.md#one-host) has `full-count`, and the misses of `full-size` and `fast-links`. `throughput-sample` [missed](maximum-packages.md) on a saturated host. The other scenarios did not run on this release, among them `long-outage`, `outage`, `bad-disks`, `retention` and `tickets`. `checks/run-all` ran only in parts, at different commits.
+
+## Installation
+`cargo install --locked --git` of 30bd822b built the binary. In a fresh clone it ran `demo`, and the README's `devnet`, `submit`, `verify` and `fetch file`.
+
+## Two Python tests that failed once
+`test_cursor_expires_after_retention` timed out on a busy host. It waited for the clock, and the ledger ends retention. It now also waits for `first_retained_slot`, with the same assertions. Nobody else has read that change.
+
+`test_package_is_anchored_by_the_synced_clock` failed once, and its output was not kept. It then passed 32 times. The host had 579 stale files of killed `faketime` processes, and a reused process ID makes that program fail, so that is the likely cause.
