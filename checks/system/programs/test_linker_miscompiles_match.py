@@ -4,6 +4,7 @@ Its `match` takes the first entry of a jump table, and must reverse the payload.
 takes the fourth entry.
 """
 
+import json
 import shutil
 
 import pytest
@@ -85,7 +86,9 @@ def test_linker_miscompiles_match(cluster):
     result = cluster.run_command("run", *arguments)
     print(f"run: exit {result.status} {result.last_error}")
     cluster.start()
-    fields = cluster.submit_file(cluster.create_file(1), *arguments, "--export-count", 0).fields
+    result = cluster.submit_file(cluster.create_file(1), *arguments, "--export-count", 0)
+    require(result.stdout, f"the package is not certified: {result.last_error}")
+    fields = json.loads(result.stdout)
     is_correct = fields["outputs"] == ["0x" + b"hgfedcba".hex()]
     assert is_correct, (
         f"the certified results are {fields['results']}, with outputs {fields['outputs']}"

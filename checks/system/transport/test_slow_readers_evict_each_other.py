@@ -3,10 +3,11 @@ control has 30 readers at the same rate each, whose replies all fit a validator'
 needs about 5 GB of memory.
 """
 
+import json
 import subprocess
 import time
 
-from support import BINARY, IS_CONTROL, wait_until
+from support import BINARY, IS_CONTROL, require, wait_until
 
 READER_COUNT = 30 if IS_CONTROL else 80
 TIMEOUT_SECS = 300
@@ -33,7 +34,9 @@ def test_slow_readers_evict_each_other(cluster):
     cluster.start(slot_ms=6000)
     # An invalid program has no exports, so a read has only one download.
     path, program = cluster.create_file(12_600_000), cluster.create_file(100)
-    package = cluster.submit_file(path, "--program", program, "--export-count", 0).fields
+    result = cluster.submit_file(path, "--program", program, "--export-count", 0)
+    require(result.stdout, f"the package is not certified: {result.last_error}")
+    package = json.loads(result.stdout)
     limit_downlink(READER_COUNT)
     command = [BINARY, "fetch", "bundle", "--network", "network.json"]
     command += ["--package", package["package_hash"], "--output", "bundle"]

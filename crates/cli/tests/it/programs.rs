@@ -95,11 +95,14 @@ fn programs_and_their_errors_are_certified_and_audited() {
     let _devnet = workspace.start_devnet("--slot-ms 1000");
     copy_programs(&workspace);
     let submit = format!("submit {NETWORK} --key net/builder.key --receipt receipt");
-    let run_program = |options: &str| {
-        let report = workspace.run_json(&format!("{submit} {options}"));
+    let audit_receipt = |options: &str| {
         let mut audit = workspace.build_command(&format!("audit {NETWORK} --receipt receipt"));
         let output = audit.env("POLKAVM_BACKEND", "interpreter").output().unwrap();
         assert!(output.status.success(), "{options}: {output:?}");
+    };
+    let run_program = |options: &str| {
+        let report = workspace.run_json(&format!("{submit} {options}"));
+        audit_receipt(options);
         report
     };
 
@@ -110,8 +113,16 @@ fn programs_and_their_errors_are_certified_and_audited() {
         (1, vec![0; 4_000_001], "CodeOversize"),
     ] {
         workspace.write_file("faulty.jam", blob);
-        let report = run_program(&format!("--core {core} --program faulty.jam --export-count 1"));
-        assert_eq!(report["results"], json!([expected]));
+        let options = format!("--core {core} --program faulty.jam --export-count 1");
+        let output = workspace.run_command(&format!("{submit} {options} --json"));
+        let message = String::from_utf8_lossy(&output.stderr);
+        assert_eq!(output.status.code(), Some(1), "{message}");
+        assert!(message.contains(&format!("the program failed with {expected}")), "{message}");
+        let printed = serde_json::from_slice(&output.stdout).unwrap();
+        for report in [printed, workspace.run_json(&format!("verify {NETWORK} receipt"))] {
+            assert_eq!(report["results"], json!([expected]));
+        }
+        audit_receipt(&options);
     }
 
     workspace.write_file("payload", "world");

@@ -12,8 +12,8 @@ use std::{
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use coreguard_client::{
-    Cause, Client, EventKind, Journal, JournalEntry, PackageBuilder, ReportCheck, ReportMismatch,
-    SubmitError, SubmitEvent, SubmitOptions, Work, files,
+    Cause, Client, EventKind, FileError, Journal, JournalEntry, PackageBuilder, ReportCheck,
+    ReportMismatch, SubmitError, SubmitEvent, SubmitOptions, Work, files,
 };
 use coreguard_protocol::{
     CoreIndex, Hash, Package, Reason, RootIdentifier, SigningKey, VerifiedReceipt,
@@ -23,7 +23,7 @@ use tokio::time::sleep;
 
 use super::run::{Failure, read_program};
 use crate::{
-    inputs::{NetworkArg, load_seed, parse_index_range, read_bytes},
+    inputs::{NetworkArg, STANDARD_STREAM, load_seed, parse_index_range, read_bytes},
     output::{Report, check_output, format_error, is_stream, print_progress, write_output},
     process::run_until_shutdown,
 };
@@ -96,17 +96,23 @@ pub fn run(args: Args, is_json: bool) -> Result<Report> {
     if let Some(path) = multipart::find_large_file(&args) {
         return multipart::run(&args, path, is_json);
     }
-    let (report, journal) =
+    let (report, journal, receipt) =
         run_until_shutdown(submit_package(args))?.context(INTERRUPTION_MESSAGE)?;
     report.print(is_json)?;
     // Last, so that a run that is killed before it has printed its result is resumed.
     if let Err(error) = journal.remove() {
         print_progress(format_args!("warning: {error}"));
     }
+    ensure!(
+        receipt.guarantee().is_successful(),
+        "the package is certified and its receipt is written, but the program failed with {}; \
+         `coreguard run` says why",
+        receipt.guarantee().format_results().join(", ")
+    );
     Ok(Report::default())
 }
 
-async fn submit_package(args: Args) -> Result<(Report, Journal)> {
+async fn submit_package(args: Args) -> Result<(Report, Journal, VerifiedReceipt)> {
     let start_time = Instant::now();
     check_output_paths(&args)?;
     let key = load_seed(&args.key)?.derive_signing_key();
@@ -134,16 +140,10 @@ async fn submit_package(args: Args) -> Result<(Report, Journal)> {
         write_output(&args.receipt, &receipt.to_receipt().to_bytes())
             .context("the package is certified; run the same command again to get its receipt")?;
         let guarantee = receipt.guarantee();
-        if !guarantee.is_successful() {
-            let results = guarantee.format_results().join(", ");
-            print_progress(format_args!(
-                "warning: the program failed with {results}; `coreguard run` says why"
-            ));
-        }
         let package = work.sign(client.network(), guarantee.core(), guarantee.anchor_slot(), &key);
         let report = Report::from_receipt(client.parameters(), &receipt)
             .with_package(Some(&Package::decode(&package.encoded)?));
-        Ok((report.with("elapsed_ms", elapsed_ms), journal))
+        Ok((report.with("elapsed_ms", elapsed_ms), journal, receipt))
     };
     args.network.run_with_link_rate(args.link_mbit, task).await
 }
@@ -180,7 +180,13 @@ fn check_output_paths(args: &Args) -> Result<()> {
 fn read_inputs(args: &Args) -> Result<PackageBuilder> {
     let Some(program) = &args.program else {
         let file = args.file.as_ref().expect("--file is required without --program");
-        return Ok(PackageBuilder::publish(read_bytes(file, PackageBuilder::max_file_len())?));
+        let read_file = || read_bytes(file, PackageBuilder::max_file_len());
+        let contents = read_file()?;
+        // A write during one read would give a mixture of two versions.
+        if file != Path::new(STANDARD_STREAM) && file.is_file() && read_file()? != contents {
+            bail!(FileError::Modified(file.clone()));
+        }
+        return Ok(PackageBuilder::publish(contents));
     };
     let builder = read_program(program, args.payload.as_deref(), args.file.as_deref())?;
     Ok(builder.export_count(args.export_count.unwrap_or(0)))
