@@ -9,7 +9,13 @@ from pathlib import Path
 import pytest
 from harness import BINARY, ROOT, generate_data, start_devnet
 
-from coreguard import SEGMENT_SIZE, ChainSubmitter, Client, OutcomeUnknownError
+from coreguard import (
+    SEGMENT_SIZE,
+    ChainSubmitter,
+    Client,
+    OutcomeUnknownError,
+    RejectedError,
+)
 
 
 def generate_block(index):
@@ -95,6 +101,26 @@ async def test_failed_block_stops_its_descendants_but_not_its_ancestors(devnet, 
                 await block
     with pytest.raises(OutcomeUnknownError, match="closed"):
         await chain.submit_block(b"block 3")
+
+
+async def test_only_the_rejected_block_raises_rejected_error(devnet, client):
+    parent = await client.submit_package(devnet.build_package(0, b"one segment"))
+    async with ChainSubmitter(client, devnet.key, 0, first_index=5) as chain:
+        rejected = await chain.submit_block(b"block 5", imports=[(parent.report.segments_root, 1)])
+
+        async def confirm_block():
+            return await (await chain.submit_block(b"a later block"))
+
+        # The first may be in flight when the chain stops, and the second is never sent.
+        for _ in range(2):
+            index = chain.next_index
+            with pytest.raises(OutcomeUnknownError, match=f"block {index} is unknown") as later:
+                await confirm_block()
+            assert (later.value.block_index, later.value.cause.block_index) == (index, 5)
+            assert isinstance(later.value.cause, RejectedError)
+        with pytest.raises(RejectedError) as own:
+            await rejected
+        assert own.value.block_index == 5
 
 
 @pytest.mark.parametrize("options", [{"max_in_flight": 0}, {"fallback_cores": [3]}])

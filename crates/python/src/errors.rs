@@ -17,6 +17,7 @@ use crate::{
 };
 
 import_exception!(coreguard.errors, BusyError);
+import_exception!(coreguard.errors, ChainStoppedError);
 import_exception!(coreguard.errors, ClockError);
 import_exception!(coreguard.errors, ExpiredCursorError);
 import_exception!(coreguard.errors, LedgerForkError);
@@ -24,6 +25,7 @@ import_exception!(coreguard.errors, ExpiredError);
 import_exception!(coreguard.errors, IncompleteListingError);
 import_exception!(coreguard.errors, InvalidDataError);
 import_exception!(coreguard.errors, OutcomeUnknownError);
+import_exception!(coreguard.errors, ProgramFailedError);
 import_exception!(coreguard.errors, RefusedError);
 import_exception!(coreguard.errors, RejectedError);
 import_exception!(coreguard.errors, ReportMismatchError);
@@ -125,7 +127,9 @@ impl From<ChainError> for Exception {
     fn from(error: ChainError) -> Self {
         let message = error.to_string();
         Self(match error {
-            ChainError::Failed { error, .. } => convert_submit_error(&error, message),
+            ChainError::Failed { block_index, error } => {
+                ChainStoppedError::new_err((block_index, convert_submit_error(&error, message)))
+            }
             ChainError::Closed => {
                 OutcomeUnknownError::new_err((message.clone(), UnavailableError::new_err(message)))
             }
@@ -180,6 +184,9 @@ fn convert_submit_error(error: &SubmitError, message: String) -> PyErr {
             };
             let receipt = convert_receipt(&mismatch.receipt.to_receipt());
             ReportMismatchError::new_err((message, receipt, expected))
+        }
+        SubmitError::ProgramFailed(receipt) => {
+            ProgramFailedError::new_err((message, convert_receipt(&receipt.to_receipt())))
         }
         SubmitError::Journal(error) => convert_journal_error(error),
         SubmitError::Client(Error::Clock(offset)) => {

@@ -1,8 +1,8 @@
 """Submits the blocks of a rollup in a pipeline."""
 
-from collections.abc import Generator, Sequence
+from collections.abc import Callable, Generator, Sequence
 from os import PathLike
-from typing import Any, Self
+from typing import Any, Self, TypeVar
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
@@ -10,14 +10,37 @@ from . import _native
 from ._calls import run_call
 from .builder import Imports
 from .client import DEFAULT_TIMEOUT_SECS, Client
+from .errors import ChainStoppedError, CoreguardError, OutcomeUnknownError
 from .values import Import, Program, Receipt
+
+T = TypeVar("T")
+
+
+async def _run_block_call(call: "_native.Call[T]", get_block_index: Callable[[], int]) -> T:
+    """Runs a call for one block. Its exception describes that block, and never an earlier one."""
+    try:
+        return await run_call(call)
+    except ChainStoppedError as stop:
+        failed_index, error = stop.args
+    except CoreguardError as own_error:
+        own_error.block_index = get_block_index()
+        raise
+    error.block_index = failed_index
+    if (block_index := get_block_index()) != failed_index:
+        error = OutcomeUnknownError(
+            f"the outcome of block {block_index} is unknown: {error}", error
+        )
+        error.block_index = block_index
+    raise error
 
 
 class PendingBlock:
     """Awaiting it returns the block's receipt, once the block and all its ancestors have one.
 
-    It raises as `Client.submit_package` does if the chain has stopped at this block or an earlier
-    one. It can be awaited again, and cancelling that does not cancel the block.
+    If the chain has stopped at this block, it raises `ProgramFailedError`, or as
+    `Client.submit_package` does. If it has stopped at an earlier one, this block may be certified,
+    so it raises `OutcomeUnknownError`, whose `cause` is that block's exception. It can be awaited
+    again, and cancelling that does not cancel the block.
     """
 
     def __init__(self, pending: _native.PendingBlock) -> None:
@@ -29,7 +52,7 @@ class PendingBlock:
         return self._pending.index
 
     def __await__(self) -> Generator[Any, None, Receipt]:
-        return run_call(self._pending.wait_for_receipt()).__await__()
+        return _run_block_call(self._pending.wait_for_receipt(), lambda: self.index).__await__()
 
 
 class ChainSubmitter:
@@ -55,12 +78,13 @@ class ChainSubmitter:
         parent: Receipt | None = None,
     ) -> None:
         self._chain = _native.ChainSubmitter(client._client)
-        self._key, self._core = key, core
+        self._key, self._core, self._first_index = key, core, first_index
         encoded_parent = parent.encode() if parent else None
         self._options = (fallback_cores, max_in_flight, journal_path, first_index, encoded_parent)
 
     async def __aenter__(self) -> Self:
-        await run_call(self._chain.start(self._key.private_bytes_raw(), self._core, self._options))
+        call = self._chain.start(self._key.private_bytes_raw(), self._core, self._options)
+        await _run_block_call(call, lambda: self._first_index)
         return self
 
     async def __aexit__(self, *_: object) -> None:
@@ -86,8 +110,9 @@ class ChainSubmitter:
         The block imports the segments `parent_imports` of the previous block, and then `imports`.
         The other arguments are those of `build_package` and `Client.submit_package`. Raises
         `ValueError`, and submits nothing, if the block exceeds a limit, the parent lacks a segment,
-        or the journal has other content at this index.
+        or the journal has other content at this index. Once the chain has stopped, it raises as a
+        `PendingBlock` with this index would.
         """
         work = (data, program, [Import(*each) for each in imports])
         call = self._chain.submit_block(work, parent_imports, timeout_secs, report_check)
-        return PendingBlock(await run_call(call))
+        return PendingBlock(await _run_block_call(call, lambda: self.next_index))

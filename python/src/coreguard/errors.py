@@ -1,7 +1,7 @@
 """The exceptions of this package, and the reasons for which a validator refuses a request."""
 
 from enum import IntEnum
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Any
 
 if TYPE_CHECKING:
     from ._native import Cursor, LedgerCursor
@@ -49,6 +49,13 @@ class Reason(IntEnum):
 
 class CoreguardError(Exception):
     """The base class of every exception that a file or a validator can cause."""
+
+    block_index: int | None = None
+    """The block of a `ChainSubmitter` that this exception describes."""
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        # The default calls `__init__` with `args`, which has only the message.
+        return Exception.__new__, (type(self), *self.args), vars(self)
 
 
 class InvalidDataError(CoreguardError):
@@ -111,10 +118,24 @@ class ExpiredError(CoreguardError):
 class OutcomeUnknownError(UnavailableError):
     """A package may be certified, now or later. Submit the same bytes again."""
 
-    def __init__(self, message: str, cause: CoreguardError) -> None:
+    def __init__(self, message: str, cause: Exception) -> None:
         super().__init__(message)
         self.cause = cause
-        """The most specific obstacle, such as a `RefusedError` or a `ClockError`."""
+        """The most specific obstacle, such as a `RefusedError`, a `ClockError`, or the exception
+        of the earlier block at which a chain has stopped."""
+
+
+class ProgramFailedError(CoreguardError):
+    """A chain has stopped at a block that is certified, but whose program failed."""
+
+    def __init__(self, message: str, receipt: "Receipt") -> None:
+        super().__init__(message)
+        self.receipt = receipt
+        """Its report has the errors. A failed work item exports zeros."""
+
+
+class ChainStoppedError(Exception):
+    """Passes a block's index and exception to `chain.py`. Callers never see it."""
 
 
 class ReportMismatchError(CoreguardError):

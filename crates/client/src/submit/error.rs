@@ -2,7 +2,7 @@
 
 use std::{fmt::Write, time::Duration};
 
-use coreguard_protocol::{Reason, Refusal, ValIndex, VerifiedGuarantee};
+use coreguard_protocol::{Reason, Refusal, ValIndex, VerifiedGuarantee, VerifiedReceipt};
 
 use super::{AttemptError, EventKind, JournalError, ReportMismatch};
 use crate::Error;
@@ -45,6 +45,13 @@ pub enum SubmitError {
     /// Two colluding guarantors had a false report of the package certified.
     #[error(transparent)]
     ReportMismatch(#[from] Box<ReportMismatch>),
+    /// A block of a [`ChainSubmitter`](crate::ChainSubmitter) has this receipt, but its program
+    /// failed, so it exports zeros.
+    #[error(
+        "the package is certified, but its program failed with {}",
+        .0.guarantee().format_results().join(", ")
+    )]
+    ProgramFailed(Box<VerifiedReceipt>),
     /// The only attempt of [`submit_to`](crate::Client::submit_to) failed or was refused.
     #[error(transparent)]
     Attempt(AttemptError),
