@@ -16,7 +16,7 @@ The first version paced at exactly the admitted rate. An upload of 1 GB that sta
 
 The estimate counts a part twice, although a quota counts a transposed one once. A builder with a byte quota above 2 MB therefore uses about half of it. That is open.
 
-Only two parts upload at once, and up to eight wait for receipts. This is reasoned, and not measured on a slow link.
+At most two parts upload at once, and up to eight wait for receipts. On a slow link two failed, so [a window](flow-control.md) now admits them.
 
 ## Results
 

@@ -11,7 +11,7 @@ use std::{
 use bytes::Bytes;
 use coreguard_client::{self as client, ChainError, ChainJournal, ChainOptions, Error};
 use coreguard_protocol::{CoreIndex, Receipt, SigningKey, VerifiedReceipt};
-use coreguard_runtime::{Pool, run_blocking};
+use coreguard_runtime::{Pool, run_blocking, run_scoped_job};
 use futures::{FutureExt, future::Shared};
 use pyo3::prelude::*;
 use tokio::sync::Mutex;
@@ -71,7 +71,7 @@ impl ChainSubmitter {
                 None => None,
             };
             let journal =
-                run_blocking(Pool::Short, || path.map(ChainJournal::open)).await.transpose()?;
+                run_scoped_job(Pool::Short, || path.map(ChainJournal::open)).await.transpose()?;
             let options =
                 ChainOptions { fallback_cores, max_in_flight, journal, first_index, parent };
             let key = SigningKey::new(secret_key);

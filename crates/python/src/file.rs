@@ -11,7 +11,7 @@ use coreguard_client::{
     Client, FileError, FileJournal, FileOptions, FileProgress, FileReceipt, Source, files,
 };
 use coreguard_protocol::{ChainView, Parameters, SigningKey};
-use coreguard_runtime::{Pool, run_blocking};
+use coreguard_runtime::{Pool, run_blocking, run_scoped_job};
 use pyo3::prelude::*;
 
 use crate::{
@@ -37,7 +37,7 @@ pub async fn submit_file(
         check_output(&journal_path, &[&input_path])?;
         Ok(FileJournal::open(journal_path)?)
     };
-    let journal = run_blocking(Pool::Short, open_journal).await?;
+    let journal = run_scoped_job(Pool::Short, open_journal).await?;
     let on_progress = |progress| send_progress(&events, progress);
     let result = client.submit_file(&path, &key, &journal, options, on_progress).await;
     let finish = move || -> Result<Value> {
@@ -50,7 +50,7 @@ pub async fn submit_file(
         journal.remove()?;
         Ok(convert_file_receipt(client.parameters(), &receipt))
     };
-    run_blocking(Pool::Short, finish).await
+    run_scoped_job(Pool::Short, finish).await
 }
 
 pub async fn download_file(

@@ -9,8 +9,10 @@ mod errors;
 mod executor;
 mod rate_limiter;
 mod reading;
+mod scoped_job;
 mod thread_pool;
 mod ticks;
+mod transfer_window;
 mod user_input;
 mod workers;
 
@@ -21,7 +23,9 @@ pub use errors::format_error;
 pub use executor::{EXECUTOR_THREAD_NAME, build_client_executor, build_executor};
 pub use rate_limiter::RateLimiter;
 pub use reading::{read_limited, read_limited_text};
+pub use scoped_job::run_scoped_job;
 pub use ticks::{advance_deadline, get_approximate_deadline, sleep_approximately};
+pub use transfer_window::{Transfer, TransferWindow};
 pub use user_input::{UnexpandedPath, check_expanded, format_unreadable_path, mask_secrets};
 pub use workers::{
     LatencyModel, PausablePool, Pool, enable_inline_execution,

@@ -77,10 +77,8 @@ impl CoreSelector<'_> {
     async fn is_blocked(&self, core: CoreIndex) -> bool {
         match self.observer.get_phase(core) {
             _ if self.observer.get_guarantee().is_some() => false,
-            // A probe could time out behind the upload, and a second upload would slow it.
-            Some(Phase::Uploading) => false,
             Some(Phase::Refused) => true,
-            Some(Phase::Waiting) | None => !self.client.probe_group(core).await,
+            _ => !self.observer.is_uploading(core) && !self.client.probe_group(core).await,
         }
     }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use coreguard_protocol::{CoreIndex, MAX_CLOCK_SKEW, Reason, SigningKey, VerifiedReceipt};
-use coreguard_runtime::{Pool, run_blocking};
+use coreguard_runtime::{Pool, Transfer, run_scoped_job};
 use futures::{StreamExt, stream::FuturesUnordered};
 use tokio::time::Instant;
 
@@ -119,7 +119,7 @@ impl Issuer<'_> {
         let package = self.work.sign(client.network(), core, anchor_slot, self.key);
         let Some(journal) = self.journal.cloned() else { return Ok(package) };
         let entry = JournalEntry { core, anchor_slot, package_hash: package.hash() };
-        run_blocking(Pool::Short, move || journal.append(entry)).await?;
+        run_scoped_job(Pool::Short, move || journal.append(entry)).await?;
         Ok(package)
     }
 }
@@ -143,7 +143,20 @@ impl Client {
         fallback_cores: &[CoreIndex],
         options: SubmitOptions,
     ) -> Result<VerifiedReceipt, SubmitError> {
-        let observer = &Observer::new(&options);
+        self.submit_transfer(work, key, core, fallback_cores, options, None).await
+    }
+
+    /// As [`Self::submit_work`]. With a `transfer`, the upload shares the link with the others of its window.
+    pub(crate) async fn submit_transfer(
+        &self,
+        work: &Work,
+        key: &SigningKey,
+        core: CoreIndex,
+        fallback_cores: &[CoreIndex],
+        options: SubmitOptions,
+        transfer: Option<&Transfer>,
+    ) -> Result<VerifiedReceipt, SubmitError> {
+        let observer = &Observer::new(&options).with_transfer(transfer);
         let issuer = Issuer { client: self, work, key, journal: None, observer };
         observer.run(self, core, issuer.run(core, fallback_cores)).await
     }

@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 
 use coreguard_protocol::{CoreIndex, Reason, ValIndex, VerifiedGuarantee};
+use coreguard_runtime::Transfer;
 use parking_lot::Mutex;
 use tokio::{
     sync::{Notify, watch},
-    time::timeout,
+    time::sleep,
 };
 
 use super::{
@@ -26,6 +27,8 @@ pub(super) struct Observer<'a> {
     /// The attempts verify one certificate at a time, since the first valid one ends them all.
     pub verification_lock: tokio::sync::Mutex<()>,
     pub assembler: ReceiptAssembler,
+    /// The call's upload, if it shares a window with those of other blocks or parts.
+    pub transfer: Option<&'a Transfer>,
 }
 
 #[derive(Default)]
@@ -39,7 +42,19 @@ struct State {
 impl<'a> Observer<'a> {
     pub fn new(options: &'a SubmitOptions) -> Self {
         let (state, clock_refusal, active_core, verification_lock, assembler) = Default::default();
-        Self { options, state, clock_refusal, active_core, verification_lock, assembler }
+        Self {
+            options,
+            state,
+            clock_refusal,
+            active_core,
+            verification_lock,
+            assembler,
+            transfer: None,
+        }
+    }
+
+    pub fn with_transfer(self, transfer: Option<&'a Transfer>) -> Self {
+        Self { transfer, ..self }
     }
 
     /// Runs `submissions` until the caller's timeout. Meanwhile, after a `clock_refusal`, it
@@ -70,15 +85,24 @@ impl<'a> Observer<'a> {
         &self,
         submissions: impl Future<Output = Result<T, SubmitError>>,
     ) -> Result<T, SubmitError> {
-        timeout(self.options.timeout, submissions).await.unwrap_or_else(|_| {
-            let State { guarantee, cause, last_events, .. } =
-                std::mem::take(&mut *self.state.lock());
-            Err(SubmitError::Timeout {
-                timeout: self.options.timeout,
-                cause: cause.unwrap_or_default(),
-                guarantee,
-                last_events: last_events.into_iter().collect(),
-            })
+        let timeout = self.options.timeout;
+        let wait_for_timeout = async {
+            match self.transfer {
+                Some(transfer) => transfer.wait_for_timeout(timeout).await,
+                None => sleep(timeout).await,
+            }
+        };
+        tokio::select! {
+            biased;
+            result = submissions => return result,
+            () = wait_for_timeout => {}
+        }
+        let State { guarantee, cause, last_events, .. } = std::mem::take(&mut *self.state.lock());
+        Err(SubmitError::Timeout {
+            timeout,
+            cause: cause.unwrap_or_default(),
+            guarantee,
+            last_events: last_events.into_iter().collect(),
         })
     }
 
@@ -115,6 +139,12 @@ impl<'a> Observer<'a> {
 
     pub fn get_phase(&self, core: CoreIndex) -> Option<Phase> {
         self.state.lock().phases.get(&core).copied()
+    }
+
+    /// Returns whether a probe of `core` could time out behind an upload, which a further one would slow.
+    pub fn is_uploading(&self, core: CoreIndex) -> bool {
+        self.get_phase(core) == Some(Phase::Uploading)
+            || self.transfer.is_some_and(|transfer| transfer.window().is_link_busy())
     }
 
     pub fn set_phase(&self, core: CoreIndex, phase: Phase) {

@@ -12,9 +12,10 @@ use coreguard_protocol::{
     CoreIndex, Public, Reason, Refusal, Slot, ValIndex, VerifiedGuarantee, VerifiedReceipt,
     messages::{Progress, Stage},
 };
+use coreguard_runtime::Transfer;
 use futures::{
     FutureExt, StreamExt,
-    future::{AbortHandle, Aborted, BoxFuture, abortable},
+    future::{AbortHandle, Aborted, BoxFuture, OptionFuture, abortable},
     stream::FuturesUnordered,
 };
 use tokio::{
@@ -177,7 +178,8 @@ impl<'a> Submission<'a> {
         let mut settlement = pin!(client.wait_for_slot(settled_slot));
         while !(may_abandon && self.is_safe_to_reanchor()) {
             let is_replaced = active_core.borrow_and_update().is_some_and(|active| active != core);
-            self.failover.set_paused(*self.is_paused.borrow_and_update() || is_replaced);
+            let is_paused = *self.is_paused.borrow_and_update() || is_replaced;
+            let window_change = self.apply_flow_control(is_paused);
             if let Err(refusal) = self.perform_actions() {
                 return Ok(Ending::Refused(refusal));
             }
@@ -200,6 +202,7 @@ impl<'a> Submission<'a> {
                 }
                 _ = active_core.changed() => {}
                 Ok(()) = self.is_paused.changed() => {}
+                Some(()) = window_change => {}
                 () = &mut window_end => self.failover.close_window(),
                 () = &mut settlement => return Ok(Ending::WindowClosed),
                 (slot, group) = &mut next_group => {
@@ -211,6 +214,22 @@ impl<'a> Submission<'a> {
             self.handle_queued_updates();
         }
         Ok(Ending::Abandoned)
+    }
+
+    /// Exchanges the upload's state with its window, if it has one, and returns the next change of that.
+    /// A package that `is_paused` leaves the transfer to the one that has replaced it.
+    fn apply_flow_control(
+        &mut self,
+        is_paused: bool,
+    ) -> OptionFuture<impl Future<Output = ()> + use<>> {
+        let transfer = self.observer.transfer;
+        if let Some(transfer) = transfer.filter(|_| !is_paused) {
+            transfer.set_remaining_len(self.failover.get_remaining_len());
+        }
+        let window_change = transfer.map(|transfer| transfer.window().watch_change());
+        self.failover.set_older_delivery_time(transfer.and_then(Transfer::get_older_delivery_time));
+        self.failover.set_paused(is_paused || !transfer.is_none_or(Transfer::is_admitted));
+        window_change.into()
     }
 
     fn is_safe_to_reanchor(&self) -> bool {

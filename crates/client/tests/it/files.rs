@@ -237,6 +237,21 @@ async fn file_that_is_modified_during_its_upload_gets_no_receipt() {
     assert!(matches!(error, FileError::Modified(_)), "{error}");
 }
 
+/// A write through a memory mapping need not update any timestamp.
+#[tokio::test(start_paused = true)]
+async fn file_that_is_modified_without_a_new_timestamp_gets_no_receipt() {
+    let fixture = Fixture::start(get_parameters(6), 6 * PART_LEN).await;
+    let file = fs::File::options().write(true).open(fixture.get_path("file")).unwrap();
+    let modification_time = file.metadata().unwrap().modified().unwrap();
+    let modify_file = |_| {
+        fixture.write_file("file", &vec![1; 6 * PART_LEN]);
+        file.set_modified(modification_time).unwrap();
+    };
+    let error = fixture.submit_file(FileOptions::default(), modify_file).await.unwrap_err();
+    assert!(matches!(error, FileError::Modified(_)), "{error}");
+    fixture.list_package_hashes().await;
+}
+
 #[tokio::test(start_paused = true)]
 async fn altered_receipts_and_files_are_refused() {
     let fixture = Fixture::start(get_parameters(6), 2 * PART_LEN).await;

@@ -2,8 +2,9 @@
 
 #![allow(clippy::unwrap_used, reason = "a panic fails the test")]
 
-use std::time::Duration;
+use std::{fs, sync::Arc, time::Duration};
 
+use coreguard_client::{EventKind, FileJournal, FileOptions, PackageBuilder, SubmitEvent};
 use coreguard_network::{get_transfer_time, simulation::Link};
 use coreguard_protocol::ChainView;
 use coreguard_simulation::{Cluster, get_builder_key};
@@ -43,5 +44,29 @@ fn slow_upload_is_forwarded_past_a_dead_guarantor() {
             cluster.schedule.get_epoch_at(next_slot).unwrap().get_guarantors(0, next_slot);
         cluster.kill([next_group.unwrap()[0]]);
         check_upload(cluster, 2, 6_000_000).await;
+    });
+}
+
+#[test]
+fn parts_of_a_file_take_turns_on_a_slow_uplink() {
+    run(async |cluster| {
+        // One part takes 25 s, and its signing window has 36 s.
+        let (mbit, len) = (4, 3 * PackageBuilder::max_file_len());
+        let (client, directory) = (cluster.create_client(), tempfile::tempdir().unwrap());
+        let link = Link { mbit: mbit.into(), queue: Duration::from_millis(200), ..cluster.link };
+        cluster.network.set_link(*cluster.list_clients().end(), link);
+        let path = directory.path().join("file");
+        fs::write(&path, Vec::from_iter((0..len).map(|offset| (offset >> 20) as u8))).unwrap();
+        let journal = FileJournal::open(directory.path().join("journal")).unwrap();
+        let (observer, mut options) = (cluster.observer.clone(), FileOptions::default());
+        options.submit_options.on_event = Some(Arc::new(move |event: SubmitEvent<'_>| {
+            if matches!(event.kind, EventKind::Started) {
+                observer.register(event.package.clone());
+            }
+        }));
+        let (key, start) = (get_builder_key(), Instant::now());
+        client.submit_file(&path, &key, &journal, options, drop).await.unwrap();
+        let ratio = start.elapsed().div_duration_f64(get_transfer_time(len, mbit));
+        assert!(ratio < 1.3, "{ratio} times the transfer time");
     });
 }

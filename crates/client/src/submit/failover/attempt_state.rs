@@ -21,6 +21,8 @@ pub(super) struct Timeouts {
     /// From the start of `Refining` or `Scattering`, since a faulty guarantor can claim to advance.
     pub advancing_stage: Option<Duration>,
     pub first_status: Option<Instant>,
+    /// See [`Attempt::get_queue_deadline`].
+    pub older_delivery_time: Option<Instant>,
 }
 
 #[derive(Debug)]
@@ -70,12 +72,24 @@ impl Attempt {
             .map(|timeout| (self.stage_start_time + timeout, Lateness::Stalled(stage)));
         let release_end = (self.release_deadline.filter(|_| self.is_refining))
             .map(|deadline| (deadline, Lateness::Stalled(stage)));
+        let queue_deadline = self.get_queue_deadline(timeouts.older_delivery_time);
         (deadlines.into_iter())
             .chain(stage_end)
             .chain(release_end)
             .chain(timeouts.first_status.map(|deadline| (deadline, Lateness::Silent)))
             .min_by_key(|&(deadline, _)| deadline)
+            .map(|(deadline, lateness)| {
+                (deadline.max(queue_deadline.unwrap_or(deadline)), lateness)
+            })
             .filter(|_| !self.is_late && !self.is_verifying)
+    }
+
+    /// Returns until when the client's own queue may delay this upload, if an older one has advanced
+    /// at `older_delivery_time`, after the start of this one.
+    pub fn get_queue_deadline(&self, older_delivery_time: Option<Instant>) -> Option<Instant> {
+        older_delivery_time
+            .filter(|&time| time > self.start_time && self.progress.stage == Stage::Receiving)
+            .map(|time| time + SILENCE_TIMEOUT + self.round_trip_time)
     }
 
     /// Returns the upload's bytes per second if, at that rate, the rest takes more than `limit`.

@@ -88,6 +88,8 @@ pub(super) struct Failover {
     first_status_deadline: Option<Instant>,
     is_first_attempt_unanswered: bool,
     is_paused: bool,
+    /// When an older upload of the same window last advanced.
+    older_delivery_time: Option<Instant>,
     /// The plan for the next attempts.
     upload_plan: UploadPlan,
     /// The members of a split upload, until two have all extrinsics or one has failed.
@@ -127,6 +129,7 @@ impl Failover {
             first_status_deadline: None,
             is_first_attempt_unanswered: true,
             is_paused: false,
+            older_delivery_time: None,
             upload_plan: UploadPlan::Lead,
             split_keys: Vec::new(),
             is_uploaded: false,
@@ -155,9 +158,23 @@ impl Failover {
             Some(start_time + FIRST_STATUS_TIMEOUT + round_trip_time * FIRST_STATUS_ROUND_TRIPS);
     }
 
-    /// No attempt starts while another package of the same work is preferred.
+    /// No attempt starts while another package of the same work is preferred, or older uploads fill the link.
     pub(super) fn set_paused(&mut self, is_paused: bool) {
         self.is_paused = is_paused;
+    }
+
+    /// An upload is neither late nor slow while it may be waiting behind an older one that advances.
+    pub(super) fn set_older_delivery_time(&mut self, time: Option<Instant>) {
+        self.older_delivery_time = time;
+    }
+
+    /// Returns the bytes that the furthest upload has yet to deliver.
+    pub(super) fn get_remaining_len(&self) -> usize {
+        if self.is_uploaded {
+            return 0;
+        }
+        let received_lens = self.attempts.values().map(|attempt| attempt.progress.count as usize);
+        self.upload_len - received_lens.max().unwrap_or(0)
     }
 
     /// Starts no further attempt. Running attempts continue, because scatter outlasts the window.
@@ -198,7 +215,8 @@ impl Failover {
             Stage::Scattering => progress.count,
             _ => 0,
         };
-        let slow_rate = is_upload
+        let is_queued = attempt.get_queue_deadline(self.older_delivery_time) > Some(now);
+        let slow_rate = (is_upload && !is_queued)
             .then(|| {
                 attempt.find_slow_rate(now, progress.count, self.upload_len, self.stage_timeout)
             })
@@ -355,6 +373,7 @@ impl Failover {
             (None, true) => 3.0,
         };
         Timeouts {
+            older_delivery_time: self.older_delivery_time,
             stage: self.stage_timeout,
             queue: self.stage_timeout.mul_f64(queue_factor),
             advancing_stage: (!is_confirmed).then_some(self.stage_timeout * 3),

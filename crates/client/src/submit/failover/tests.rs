@@ -372,3 +372,23 @@ fn failure_ends_a_split_upload_unless_two_members_have_the_extrinsics() {
         assert_eq!(harness.refuse(0, Reason::Overloaded), expected);
     }
 }
+
+#[test]
+fn upload_behind_an_older_one_is_late_only_once_that_is_silent() {
+    let mut harness = Harness::new();
+    for time_ms in [500, 1_000, 1_500, 2_000, 2_500] {
+        assert_eq!(harness.advance_to(time_ms), NO_ACTIONS);
+        harness.failover.set_older_delivery_time(Some(harness.now));
+    }
+    assert_eq!(harness.get_deadline_ms(), Some(3_250));
+}
+
+#[test]
+fn upload_beside_an_older_one_is_not_cancelled_as_slow() {
+    let mut harness = Harness::new();
+    harness.failover.set_older_delivery_time(Some(harness.now + Duration::from_millis(100)));
+    assert_eq!(harness.report_progress(0, Stage::Receiving, 312_500, 3), NO_ACTIONS);
+    assert_eq!(harness.failover.get_remaining_len(), UPLOAD_LEN - 3 * 312_500);
+    let actions = harness.report_progress(0, Stage::Receiving, 4 * 312_500, 1);
+    assert_eq!(actions, [Action::Cancel(get_key(0)), start(1)]);
+}
