@@ -4,6 +4,7 @@ use std::{
     collections::BTreeSet,
     path::{Path, PathBuf},
     sync::Arc,
+    time::Duration,
 };
 
 use coreguard_protocol::{ChainView, WorkPackageHash, WorkReportHash};
@@ -13,7 +14,7 @@ use coreguard_store::{
 };
 use rand::{Rng, seq::IteratorRandom};
 
-use crate::{Cluster, HostIndex, TestPackage, Violation};
+use crate::{Cluster, HostIndex, TestPackage, Violation, delay_current_job};
 
 pub(crate) const DATA_DIRECTORY: &str = "/data";
 const BLOCK_LEN: u64 = 4_096;
@@ -59,6 +60,11 @@ impl Cluster {
     pub fn wipe_disk(&mut self, index: HostIndex) {
         let disk = MemoryFileSystem::new(self.rng.random());
         self.replace_disk(index, disk);
+    }
+
+    /// Makes each sync on the present disk of host `index` take `delay`.
+    pub fn set_sync_delay(&self, index: HostIndex, delay: Duration) {
+        self.get_host(index).disk.set_sync_hook(move || delay_current_job(delay));
     }
 
     /// Inverts one byte of each stored copy of the host's shard of `package`.

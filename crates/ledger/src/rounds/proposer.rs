@@ -162,15 +162,20 @@ impl Proposer {
             let may_retry = !state.header().height.is_multiple_of(2);
             oversized_groups = (may_retry && !is_complete).then_some(groups);
         }
-        // A record that voters contradict fails the round, which must not halt the ledger.
-        if round == 0 && body.origin.is_none() {
+        let may_add_records = body.origin.is_none() && is_record_round(state, round);
+        if may_add_records {
             let records = host.get_records(state.get_schedule_end_epoch(), MAX_BLOCK_RECORDS);
             body.records = RecordList(state.select_valid_records(records.0.into_iter()));
         }
         self.keys.retain(|key| key.clone().verify(&state.network().id()).is_some());
         body.keys = self.keys.clone();
 
-        let (time_ms, running_ms) = choose_times(context, state);
+        // After the schedule's end, a restarted voter has no network time until a record is final.
+        // Later rounds keep the parent's time even without a record, so that their timeouts stay short.
+        let keeps_time = may_add_records && (round > 0 || !body.records.0.is_empty());
+        let network_time =
+            host.get_network_time().filter(|&time| !keeps_time || is_scheduled(state, time));
+        let (time_ms, running_ms) = choose_times(context, state, network_time);
         let mut draft = state.draft_block(time_ms, running_ms, body).ok()?;
         let entries = if let Some(groups) = oversized_groups {
             select_retries(&draft, &groups)
@@ -219,6 +224,19 @@ impl Proposer {
     }
 }
 
+/// Returns whether a new block of `round` carries the offered records. A record that voters contradict
+/// fails its round, so every second later round omits them. With slow disks or links, the same round
+/// decides each height, so the height selects those rounds.
+fn is_record_round(state: &State, round: Round) -> bool {
+    round == 0 || (state.header().height + u64::from(round)).is_multiple_of(2)
+}
+
+/// Returns whether the final records of `state` cover `time`.
+fn is_scheduled(state: &State, time: Duration) -> bool {
+    let parameters = state.parameters();
+    parameters.get_epoch_index(parameters.get_slot(time)) < state.get_schedule_end_epoch()
+}
+
 /// Returns the shortest prefix of `groups` that proves as much as any that fits a block.
 fn select_statements(state: &State, groups: &[StatementGroup]) -> Vec<StatementGroup> {
     let mut total_len = 0;
@@ -232,11 +250,11 @@ fn select_statements(state: &State, groups: &[StatementGroup]) -> Vec<StatementG
     groups[..lens.partition_point(|&len| state.tally_statements(&groups[..len]) != tally)].to_vec()
 }
 
-/// Returns `time_ms` and `running_ms`. The running time advances at the rate of the raw clock, so a
-/// slewed clock does not shorten retention.
-fn choose_times(context: &Context, state: &State) -> (u64, u64) {
+/// Returns `time_ms` and `running_ms`, which are the parent's if `network_time` is `None`. The running
+/// time advances at the rate of the raw clock, so a slewed clock does not shorten retention.
+fn choose_times(context: &Context, state: &State, network_time: Option<Duration>) -> (u64, u64) {
     let to_milliseconds = |time: Duration| time.as_millis() as u64;
-    let (parent, network_time) = (state.header(), context.host.get_network_time());
+    let parent = state.header();
     let time_ms = network_time.map_or(0, to_milliseconds).max(parent.time_ms);
     let range = state.get_running_range(time_ms);
     let [min_step_ms, max_step_ms] =

@@ -330,7 +330,7 @@ impl TimeFloorService {
             Step::AdoptFloor => {
                 let lead_ms = get_lead_ms();
                 let slot = parameters.get_slot(chain.now() + Duration::from_millis(lead_ms as u64));
-                if chain.get_epoch_at(slot).is_none() && !self.peers.has_schedule_ended().await {
+                if !chain.is_roster_known(slot) && !self.peers.has_schedule_ended().await {
                     return false;
                 }
                 // The lead is relative to the clock of the poll.

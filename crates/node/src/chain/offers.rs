@@ -29,6 +29,22 @@ impl Chain {
         self.parameters().get_epoch_index(slot) < offered_end.max(self.schedule.end_epoch())
     }
 
+    /// Returns whether the validators of `slot` are known to be those that this one polls: the schedule
+    /// covers it, or an offered record does and has the keys of the last final one. Anyone can replay
+    /// an offer, so one that replaces a key vouches for none.
+    pub(super) fn is_roster_known(&self, slot: Slot) -> bool {
+        let (last, epoch) =
+            (self.schedule.get_last_record(), self.parameters().get_epoch_index(slot));
+        let has_same_keys = |signed: &SignedRecord| {
+            let mut pairs = signed.record.roster.validators.iter().zip(&last.roster.validators);
+            pairs.all(|(offered, known)| offered.ed25519 == known.ed25519)
+        };
+        epoch < last.epochs().end
+            || (self.list_next_records(last.epochs().end, usize::MAX).0.iter())
+                .take_while(|signed| has_same_keys(signed))
+                .any(|signed| signed.record.epochs().contains(&epoch))
+    }
+
     /// Returns up to `max_count` records from `first_epoch` on, which are the schedule's if it has any,
     /// and otherwise the offered ones.
     pub fn list_next_records(&self, first_epoch: EpochIndex, max_count: usize) -> RecordList {

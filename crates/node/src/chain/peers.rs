@@ -121,11 +121,11 @@ impl Peers {
     }
 
     /// Returns whether the peers are the current validators. Replaced ones can hide the later records,
-    /// so the schedule has ended only if every validator of its last record says so, and only
-    /// while that record's packages are retained.
+    /// so without the authority's offer, the schedule has ended only if every validator of its last
+    /// record says so, and only while that record's packages are retained.
     pub async fn is_roster_current(&self) -> bool {
         let chain = &self.chain;
-        chain.get_epoch_at(chain.get_current_slot()).is_some()
+        chain.is_roster_known(chain.get_current_slot())
             || !chain.is_schedule_expired() && self.has_schedule_ended().await
     }
 

@@ -1,7 +1,10 @@
 //! The ledger's invariants that hold once the faults have ended.
 
+use std::time::Duration;
+
 use coreguard_ledger::{Entry, Header};
 use coreguard_protocol::{Slot, hex::to_hex};
+use rand::{Rng, seq::SliceRandom};
 
 use super::workload::Workload;
 use crate::{Cluster, Violation};
@@ -10,6 +13,9 @@ use crate::{Cluster, Violation};
 const MAX_RECOVERY_SLOTS: Slot = 40;
 /// With a longer retention, the scenario does not wait for its end.
 const MAX_AWAITED_RETENTION_SLOTS: Slot = 100;
+
+/// With the slowest syncs, a height takes about ten rounds. This covers three heights.
+const MAX_RECORD_DELAY: Duration = Duration::from_secs(600);
 
 /// Returns whether the head of every current validator satisfies `condition`.
 fn have_all_heads(cluster: &Cluster, condition: impl Fn(Header) -> bool) -> bool {
@@ -35,12 +41,61 @@ fn list_uncertified_receipts(cluster: &Cluster) -> Vec<Entry> {
     uncertified.map(|(entry, _)| *entry).collect()
 }
 
-/// Checks invariants 3 and 8.
+/// Checks invariants 3 and 8, and in half of the runs that the schedule can be extended.
 pub async fn check_ledger_recovery(
-    cluster: &Cluster,
+    cluster: &mut Cluster,
     workload: &mut Workload,
     awaits_retention: bool,
 ) {
+    check_decisions(cluster, workload, awaits_retention).await;
+    if cluster.rng.random() {
+        check_schedule_extension(cluster, workload).await;
+    }
+}
+
+/// Requires that a bare quorum makes a record final and then signs, with slow syncs, after the end of
+/// the schedule, or both.
+async fn check_schedule_extension(cluster: &mut Cluster, workload: &mut Workload) {
+    let (parameters, slot) = (cluster.parameters().clone(), cluster.get_slot());
+    let mut hosts = Vec::from_iter(
+        (0..parameters.validator_count).map(|index| cluster.get_holder(index, slot)),
+    );
+    hosts.shuffle(&mut cluster.rng);
+    hosts.truncate(parameters.quorum());
+    cluster.kill(cluster.list_hosts().filter(|host| !hosts.contains(host)));
+    let (end_epoch, case) = (cluster.schedule.end_epoch(), cluster.rng.random_range(0..3));
+    let (has_slow_syncs, has_ended) = (case != 0, case != 1);
+    tracing::info!(?hosts, has_slow_syncs, has_ended, "extending the schedule");
+    // The validators do not know this record yet.
+    cluster.append_record(end_epoch, |_| {});
+    if has_ended {
+        *workload.counters.entry("ended schedules").or_default() += 1;
+        cluster.set_clocks_ahead(parameters.get_epoch_start(end_epoch));
+        let restart_count = cluster.rng.random_range(0..=hosts.len());
+        cluster.restart(hosts[..restart_count].iter().copied()).await;
+    }
+    if has_slow_syncs {
+        *workload.counters.entry("records with slow syncs").or_default() += 1;
+        let delay = Duration::from_millis(cluster.rng.random_range(300..=2_000));
+        hosts.iter().for_each(|&host| cluster.set_sync_delay(host, delay));
+    }
+    let idle_slots = cluster.rng.random_range(1..=10);
+    cluster.wait_slots(idle_slots).await;
+    cluster.publish_schedule().await;
+    let max_slots = MAX_RECORD_DELAY.as_millis() as Slot / parameters.slot_ms;
+    let has_record = |cluster: &Cluster| {
+        let mut statuses = cluster.hosts.iter().filter_map(|host| host.get_status());
+        statuses.all(|status| status.sync.schedule_end_epoch > end_epoch)
+    };
+    let is_final = cluster.wait_until(max_slots, has_record).await;
+    if !is_final || !cluster.wait_until_signing(MAX_RECOVERY_SLOTS).await {
+        let cause = format!("the schedule does not continue; is_final is {is_final}");
+        cluster.observer.report(Violation::NoProgress(cause));
+    }
+    hosts.iter().for_each(|&host| cluster.set_sync_delay(host, Duration::ZERO));
+}
+
+async fn check_decisions(cluster: &Cluster, workload: &mut Workload, awaits_retention: bool) {
     let (parameters, slot) = (cluster.parameters(), cluster.get_slot());
     let report = |invariant, cause| cluster.observer.report(Violation::Ledger { invariant, cause });
     let describe_heads = || {

@@ -65,7 +65,7 @@ fn run_with_validators(count: ValIndex, scenario: impl AsyncFnOnce(&mut Cluster,
     run_with_config(ClusterConfig::new(1, count), scenario);
 }
 
-fn run_with_config(config: ClusterConfig, scenario: impl AsyncFnOnce(&mut Cluster, Operator)) {
+pub fn run_with_config(config: ClusterConfig, scenario: impl AsyncFnOnce(&mut Cluster, Operator)) {
     run_with(ClusterConfig { epoch_count: 2, ..config }, async |cluster| {
         let builder = to_hex(&get_builder_key().public());
         let cores = Vec::from_iter(0..cluster.parameters().core_count());

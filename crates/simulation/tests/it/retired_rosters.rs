@@ -5,7 +5,10 @@
 use std::{ops::Range, sync::Arc, time::Duration};
 
 use coreguard_client::{Client, ClientConfig, Cursor, Error, PackageFilter};
-use coreguard_protocol::{ChainView, EpochIndex, Schedule, Slot, ValIndex, messages::GuaranteeKey};
+use coreguard_protocol::{
+    ChainView, EpochIndex, Schedule, Slot, ValIndex, codec,
+    messages::{GuaranteeKey, kind},
+};
 use coreguard_runtime::TokioClock;
 use coreguard_simulation::{Cluster, ClusterConfig, FaultyPeer, HostIndex, TestPackage, get_peer};
 
@@ -99,6 +102,24 @@ fn empty_disk_takes_no_time_and_no_history_from_replaced_validators() {
             assert!(cluster.wait_until_signing(8).await);
         });
     }
+}
+
+/// Anyone can replay the authority's records as an offer, and these cover the time that the liars claim.
+#[test]
+fn replayed_offer_gives_replaced_validators_no_say_in_the_time() {
+    run_with_retired_roster(Duration::from_secs(600), 10_000, async |cluster, _| {
+        cluster.kill(cluster.list_running_hosts());
+        let host = cluster.get_holder(0, cluster.get_slot());
+        restart_empty(cluster, host..host + 1).await;
+        let (client, offer) = (cluster.create_client(), cluster.schedule.get_record_message(2));
+        exchange(client.endpoint(), host, kind::OFFER_SCHEDULE, &[&codec::encode(&offer)])
+            .await
+            .unwrap();
+        cluster.wait_slots(8).await;
+        let time_ms = cluster.get_host(host).get_status().unwrap().sync.time_ms;
+        let slot = cluster.parameters().get_slot(Duration::from_millis(time_ms));
+        assert_eq!(slot, cluster.get_slot());
+    });
 }
 
 #[test]
