@@ -110,10 +110,13 @@ impl AuthorityUpdate {
 
     /// Applies the blocks to `state`, which must be that of the snapshot, and returns their effects. The
     /// last block's time must show a halt, so that no authority block competes with a running ledger.
+    /// A block that changes the authority may be earlier, because only the next key can sign another.
     pub fn apply_blocks(&self, state: &mut State) -> Result<Vec<Transition>, BlockError> {
-        if self.blocks.len() > MAX_AUTHORITY_BLOCKS
-            || Duration::from_millis(self.get_header().time_ms) < state.get_halt_time()
-        {
+        let mut last_records =
+            self.blocks.last().into_iter().flat_map(|last| &last.block.body.records.0);
+        let may_end = Duration::from_millis(self.get_header().time_ms) >= state.get_halt_time()
+            || last_records.any(|signed| signed.record.next_authority.is_some());
+        if self.blocks.len() > MAX_AUTHORITY_BLOCKS || !may_end {
             return Err(BlockError::Time);
         }
         self.blocks.iter().map(|block| state.commit_authority_block(block)).collect()

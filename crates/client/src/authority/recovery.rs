@@ -6,6 +6,9 @@
 //! block with the present time and the successors' records. If the locked block starts another
 //! roster, a third of that one must answer too. The blocks are saved before they are sent, so a
 //! repeated run signs no second block at a height.
+//!
+//! If the locked block changes the authority, the old key's run ends with that block. The validators
+//! then answer the new key, whose run continues from it.
 
 use std::{
     collections::BTreeMap,
@@ -20,8 +23,10 @@ use coreguard_ledger::{
 };
 use coreguard_network::TrafficClass;
 use coreguard_protocol::{
-    ChainView, EpochIndex, Public, RecordList, Roster, Schedule, ScheduleRecord, Validator,
+    ChainView, EpochIndex, Parameters, Public, RecordList, Roster, Schedule, ScheduleRecord,
+    Validator,
     codec::{self, Decode, Encode},
+    hex::to_hex,
     messages::kind,
 };
 use coreguard_request::{Method, call, format::Raw};
@@ -77,6 +82,12 @@ pub enum RecoveryError {
          {wait_secs} s, in epoch {epoch}"
     )]
     NotDue { epoch: EpochIndex, wait_secs: u64 },
+    #[error(
+        "the voters had locked the change of authority to {}, and {accepted_count} validators have \
+         accepted its block; run this command again with that key",
+        to_hex(.next_authority)
+    )]
+    NeedsNextKey { next_authority: Public, accepted_count: usize },
     #[error("the ledger's state does not admit the authority's block")]
     Block(#[from] BlockError),
     #[error(
@@ -118,6 +129,7 @@ impl Authority {
         client.sync_clock().await;
         check_clock(&client, &answers)?;
         let mut tolerated_fault_count = count_spare_voters(&state, &locks)?;
+        let halt_time = state.get_halt_time();
 
         // A validator that does not answer may have the blocks of an earlier run.
         let mut saved_blocks = self.file.read_blocks()?;
@@ -136,7 +148,7 @@ impl Authority {
             && count_running(state.voters().roster(), &locks) >= state.parameters().quorum();
         if !is_complete {
             // Each block can start another roster, which may have made further blocks final.
-            loop {
+            while state.get_authority() == self.key.public() {
                 client.fetch_locks(state.voters().roster().validators.iter(), &mut locks).await;
                 tolerated_fault_count =
                     tolerated_fault_count.min(count_spare_voters(&state, &locks)?);
@@ -150,16 +162,29 @@ impl Authority {
         for block in &blocks {
             schedule.extend(block.block.body.records.clone())?;
         }
-        check_key(&schedule, self.key.public())?;
-        if !is_complete {
+        let next_authority = Some(schedule.get_authority()).filter(|key| *key != self.key.public());
+        if next_authority.is_some() {
+            check_due(client.parameters(), halt_time, self.get_block_time())?;
+        } else if !is_complete {
             blocks.extend(self.sign_replacements(&mut state, &schedule, &target, &locks)?);
-            self.file.save_blocks(&blocks).await?;
         }
+        self.file.save_blocks(&blocks).await?;
         self.file.save_records(schedule).await?;
         let height = state.header().height;
         tracing::warn!(height, tolerated_fault_count, "signed an authority block");
+        if let Some(next_authority) = next_authority {
+            let mut pending = Vec::from_iter(locks.values().map(|(validator, _)| validator));
+            let accepted_count =
+                client.offer_authority_blocks(&Request::Recover(blocks), &mut pending).await.len();
+            return Err(RecoveryError::NeedsNextKey { next_authority, accepted_count }.into());
+        }
         client.publish_authority_blocks(blocks, height, &locks).await?;
         Ok(RecoveryOutcome { height, tolerated_fault_count })
+    }
+
+    /// Validators refuse a time that has not come, and their clocks may be slightly behind.
+    fn get_block_time(&self) -> Duration {
+        self.client.clock.now().saturating_sub(Duration::from_secs(1))
     }
 
     /// Extends `state` and `schedule` until a quorum of the voters is in `locks`, and returns the new blocks.
@@ -171,8 +196,7 @@ impl Authority {
         locks: &Locks,
     ) -> Result<Vec<Arc<CertifiedBlock>>, AuthorityError> {
         check_target(schedule, self.key.public(), target)?;
-        // Validators refuse a time that has not come, and their clocks may be slightly behind.
-        let time = self.client.clock.now().saturating_sub(Duration::from_secs(1));
+        let time = self.get_block_time();
         for record in
             self.plan_replacements(schedule, target, locks, time, state.get_halt_time())?
         {
@@ -223,16 +247,22 @@ impl Authority {
             (signed.chain(planned).find(|(_, roster)| count_running(roster, locks) >= quorum))
                 .ok_or(RecoveryError::TooFewSuccessors { quorum, actual })?;
         let due_time = halt_time.max(parameters.get_slot_start(parameters.get_epoch_start(epoch)));
-        if due_time > time {
-            let epoch = parameters.get_epoch_index(parameters.get_slot(due_time));
-            return Err(RecoveryError::NotDue {
-                epoch,
-                wait_secs: (due_time - time).as_secs() + 1,
-            }
-            .into());
-        }
+        check_due(parameters, due_time, time)?;
         Ok(records)
     }
+}
+
+/// Fails if `time` is before `due_time`.
+fn check_due(
+    parameters: &Parameters,
+    due_time: Duration,
+    time: Duration,
+) -> Result<(), RecoveryError> {
+    if time >= due_time {
+        return Ok(());
+    }
+    let epoch = parameters.get_epoch_index(parameters.get_slot(due_time));
+    Err(RecoveryError::NotDue { epoch, wait_secs: (due_time - time).as_secs() + 1 })
 }
 
 /// Returns the valid lock of the highest round on `state`. A block that is final anywhere is that one.
@@ -337,6 +367,18 @@ impl Client {
         .await
     }
 
+    /// Sends `request` to each of `pending`. Removes and returns those that accept it.
+    async fn offer_authority_blocks<'a>(
+        &self,
+        request: &Request,
+        pending: &mut Vec<&'a Validator>,
+    ) -> Vec<&'a Validator> {
+        let offers =
+            pending.iter().map(|each| self.query_ledger::<()>(each, request, TRANSFER_TIMEOUT));
+        let mut replies = join_all(offers).await.into_iter();
+        pending.extract_if(.., |_| replies.next().flatten().is_some()).collect()
+    }
+
     /// Sends `blocks`, which end at `height`, to the validators of `locks`, until voters sign a later one.
     async fn publish_authority_blocks(
         &self,
@@ -348,11 +390,7 @@ impl Client {
         let mut pending = Vec::from_iter(locks.values().map(|(validator, _)| validator));
         let mut accepted = Vec::new();
         while Instant::now() < deadline {
-            let offers = pending
-                .iter()
-                .map(|each| self.query_ledger::<()>(each, &request, TRANSFER_TIMEOUT));
-            let mut replies = join_all(offers).await.into_iter();
-            accepted.extend(pending.extract_if(.., |_| replies.next().flatten().is_some()));
+            accepted.extend(self.offer_authority_blocks(&request, &mut pending).await);
             self.shuffle(&mut accepted);
             if let Some(validator) = accepted.first()
                 && let Some(head) =

@@ -32,7 +32,8 @@ impl Replica {
     }
 
     /// Adopts `update`, if its chain has the head or starts after it. `roster` is as in
-    /// [`Snapshot::verify`](crate::Snapshot::verify). The caller checks that its time has come.
+    /// [`Snapshot::verify`](crate::Snapshot::verify). The caller checks that its time has come, and
+    /// that its snapshot is old enough to show a halt.
     pub fn import_authority_update(
         &mut self,
         update: Arc<AuthorityUpdate>,

@@ -52,18 +52,21 @@ impl Ledger {
         })
     }
 
-    /// Fails unless the time of `update` has come, and enough of the halted voters to include a member
-    /// of every quorum have no later head than the halted one, apart from the blocks of `update`. A
+    /// Fails unless the time of `update` has come, the halted head is old enough, and enough of its voters
+    /// to include a member of every quorum have no later head, apart from the blocks of `update`. A
     /// validator that has missed a change of authority would otherwise take the retired key's blocks.
     pub(super) async fn confirm_halt(&self, update: &AuthorityUpdate) -> Result<(), Reason> {
         let (chain, last) = (&self.handles.peers.chain, update.get_header());
         let (parameters, halted) = (chain.parameters(), &update.snapshot.header);
-        if Duration::from_millis(last.time_ms) > chain.now() + MAX_CLOCK_SKEW {
-            return Err(Reason::NotSynced);
-        }
         let slot = parameters.get_slot(Duration::from_millis(halted.time_ms));
         let last_epoch = halted.schedule_end_epoch.saturating_sub(1);
         let epoch = chain.get_latest_epoch(parameters.get_epoch_index(slot).min(last_epoch));
+        let max_time = chain.now() + MAX_CLOCK_SKEW;
+        if Duration::from_millis(last.time_ms) > max_time
+            || !halted.is_halted(max_time, epoch.roster().get_block_interval())
+        {
+            return Err(Reason::NotSynced);
+        }
         let mut peers = Vec::from_iter(epoch.roster().validators.iter().map(Validator::to_peer));
         peers.retain(|peer| peer.id.0 != chain.own_key);
         // This validator counts if it is one of those voters.

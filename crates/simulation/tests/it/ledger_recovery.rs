@@ -4,10 +4,10 @@
 
 use std::{fs, ops::Range, sync::Arc, time::Duration};
 
-use coreguard_client::authority::{Authority, AuthorityError, RecoveryError};
+use coreguard_client::authority::{Authority, AuthorityError, RecoveryError, prove_possession};
 use coreguard_ledger::{CertifiedBlock, Header, Height, Message, Request, Subject, Update};
 use coreguard_protocol::{
-    ChainView, Reason, Schedule, ValIndex, codec, development, messages::kind,
+    ChainView, Reason, Schedule, ValIndex, codec, development, hex::to_hex, messages::kind,
 };
 use coreguard_simulation::{Cluster, ClusterConfig, HostIndex};
 use tokio::time::sleep;
@@ -160,6 +160,47 @@ fn recovery_keeps_a_block_that_only_a_lost_validator_knows_to_be_final() {
     });
 }
 
+/// The locked block needs the old key's signature, and the block after it the new key's.
+#[test]
+fn recovery_completes_a_locked_rotation_with_one_run_for_each_key() {
+    run_recovery(async |cluster, mut operator| {
+        cluster.wait_slots(2).await;
+        sleep(Duration::from_secs(3)).await;
+        let height = get_head(cluster, 5).height;
+        stall_messages(cluster, is_precommit_vote);
+        let next_seed = development::get_seed(500);
+        let next_key = next_seed.derive_signing_key();
+        operator.state.next_authority = Some(next_key.public());
+        operator.state.next_authority_proof = Some(prove_possession(&next_key));
+        let rotation = Schedule::clone(&cluster.schedule);
+        append_signed(&rotation, 1, |record| record.next_authority = Some(next_key.public()));
+        let client = cluster.create_client();
+        client.schedule().extend(rotation.get_records(0, usize::MAX)).unwrap();
+        client.exchange_records().await.unwrap();
+        lose_keys(cluster, &mut operator, 0..2).await;
+        stall_messages(cluster, |_| false);
+        cluster.wait_slots(2).await;
+        assert_eq!(get_head(cluster, 5).height, height);
+
+        let error = recover_when_due(cluster, &operator).await.unwrap_err();
+        assert!(error.to_string().contains(&to_hex(&next_key.public())), "{error}");
+        cluster.restart(cluster.list_running_hosts()).await;
+        cluster.wait_slots(2).await;
+        // Each key has its own files.
+        fs::remove_file(operator.get_records_path().with_added_extension("blocks")).unwrap();
+        fs::remove_file(operator.get_records_path()).unwrap();
+        operator.planner.seed = next_seed;
+        assert_eq!(recover_when_due(cluster, &operator).await.unwrap(), height + 2);
+        assert_eq!(cluster.schedule.get_authority(), next_key.public());
+        run_authority_each_epoch(cluster, &operator, 2).await;
+        certify_small(cluster, 0).await;
+    });
+}
+
+fn is_precommit_vote(message: &Message) -> bool {
+    matches!(message, Message::Vote(ballot, _) if matches!(ballot.subject, Subject::Precommit(_)))
+}
+
 /// Host 5 is behind, and has no lock. It is in no quorum of the last block.
 #[test]
 fn recovery_does_not_count_a_voter_whose_later_head_it_cannot_fetch() {
@@ -208,10 +249,7 @@ fn recovery_needs_enough_voters_of_the_roster_that_a_locked_block_starts() {
         let is_last =
             |cluster: &Cluster| (0..6).all(|host| get_head(cluster, host).time_ms >= last_time);
         assert!(cluster.wait_until(start_slot, is_last).await);
-        stall_messages(
-            cluster,
-            |message| matches!(message, Message::Vote(ballot, _) if matches!(ballot.subject, Subject::Precommit(_))),
-        );
+        stall_messages(cluster, is_precommit_vote);
         cluster.wait_slots(3).await;
         lose_keys(cluster, &mut operator, 1..5).await;
         let result = recover_when_due(cluster, &operator).await;
@@ -269,10 +307,7 @@ fn repeated_recovery_does_not_replace_a_block_that_was_locked_meanwhile() {
         for host in 2..6 {
             cluster.replace_disk(host, backups[usize::from(host)].clone());
         }
-        stall_messages(
-            cluster,
-            |message| matches!(message, Message::Vote(ballot, _) if matches!(ballot.subject, Subject::Precommit(_))),
-        );
+        stall_messages(cluster, is_precommit_vote);
         cluster.restart(0..6).await;
         cluster.wait_slots(4).await;
         cluster.kill(0..2);
