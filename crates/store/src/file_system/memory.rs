@@ -51,6 +51,7 @@ struct Disk {
     unsynced: BTreeMap<PathBuf, Vec<Namespace>>,
     locks: BTreeMap<PathBuf, Weak<()>>,
     fault: Option<Fault>,
+    max_file_len: usize,
     removal_hook: fn(),
     sync_hook: Arc<dyn Fn() + Send + Sync>,
     operation_count: u64,
@@ -87,6 +88,7 @@ impl MemoryFileSystem {
             unsynced: BTreeMap::new(),
             locks: BTreeMap::new(),
             fault: None,
+            max_file_len: usize::MAX,
             removal_hook: || (),
             sync_hook: Arc::new(|| ()),
             operation_count: 0,
@@ -135,6 +137,11 @@ impl MemoryFileSystem {
     /// Injects `fault`, or clears the current one.
     pub fn set_fault(&self, fault: Option<Fault>) {
         self.0.lock().fault = fault;
+    }
+
+    /// Refuses writes beyond `max_file_len`, as a disk with that much free space does for one new file.
+    pub fn set_max_file_len(&self, max_file_len: usize) {
+        self.0.lock().max_file_len = max_file_len;
     }
 
     /// Makes the 4 KiB block of `path` that contains `offset` unreadable. As on Linux, a write or
@@ -380,6 +387,9 @@ impl File for MemoryFile {
         self.access(|disk, inode| {
             inode.check_boundary(offset as usize)?;
             inode.check_boundary(offset as usize + data.len())?;
+            if offset as usize + data.len() > disk.max_file_len {
+                return Err(ErrorKind::StorageFull.into());
+            }
             let lacks_blocks = offset as usize + data.len()
                 > inode.data.len().next_multiple_of(BLOCK_LEN)
                 && disk.fault.is_some_and(|fault| fault.kind == FaultKind::NoFreeBlocks);

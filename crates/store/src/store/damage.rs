@@ -6,9 +6,6 @@ use std::mem;
 use crate::sections::Location;
 use crate::{Hash, Position};
 
-/// Bounds memory when a whole section is destroyed. Checksums protect reads beyond the bound.
-const MAX_TRACKED_RECORDS: usize = 16_384;
-
 /// The unreadable part of a record.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Damage {
@@ -18,6 +15,7 @@ pub enum Damage {
     Shard,
 }
 
+/// It forgets no record, since listings take any other for intact. The scrub limits its size.
 #[derive(Default)]
 pub struct DamageSet {
     locations: BTreeMap<Location, (Position, Damage)>,
@@ -30,19 +28,12 @@ impl DamageSet {
         let (anchor_slot, report_hash) = position;
         self.locations.insert(location, (position, damage));
         self.changed_slots.insert(anchor_slot);
-        if self.locations.len() > MAX_TRACKED_RECORDS
-            && let Some(&oldest) = self.locations.keys().next()
-        {
-            self.remove(oldest);
-        }
         self.report(report_hash);
     }
 
     /// Queues `report_hash` for [`Self::take_unreported`].
     pub fn report(&mut self, report_hash: Hash) {
-        if self.unreported.len() < MAX_TRACKED_RECORDS {
-            self.unreported.insert(report_hash);
-        }
+        self.unreported.insert(report_hash);
     }
 
     pub fn get(&self, location: Location) -> Option<Damage> {
@@ -63,8 +54,10 @@ impl DamageSet {
         self.locations.len()
     }
 
-    pub fn list_positions(&self) -> Vec<Position> {
-        self.locations.values().map(|&(position, _)| position).collect()
+    /// Returns the first `max_count` positions, and the location of the next record, if there is one.
+    pub fn list_positions(&self, max_count: usize) -> (Vec<Position>, Option<Location>) {
+        let positions = self.locations.values().take(max_count).map(|&(position, _)| position);
+        (positions.collect(), self.locations.keys().nth(max_count).copied())
     }
 
     pub fn take_changed_slots(&mut self) -> BTreeSet<u32> {

@@ -22,6 +22,10 @@ const MIN_READ_LEN: usize = 16 << 10;
 /// The state file: the scrub's cursor, then the positions of the damaged records.
 const SCRUB_STATE: &str = "scrub";
 const POSITION_LEN: usize = 4 + 32;
+/// With this many damaged records, which take about 25 MB, the scrub waits for their repair.
+const MAX_UNREPAIRED_COUNT: usize = 1 << 18;
+/// They take 54 MiB of the 64 MiB that a state file can have.
+const MAX_SAVED_COUNT: usize = 3 << 19;
 /// It starts a cursor. Release 0.3.0 saved a position there, and takes this one for the end of a cycle.
 const CURSOR_TAG: u32 = u32::MAX;
 
@@ -62,11 +66,12 @@ impl ScrubState {
 
 impl Store {
     /// Verifies the next records in file order, until `byte_limit` bytes are read or the cycle ends.
-    /// Every cycle reports the records that are still damaged to [`Self::take_damaged`].
+    /// Every cycle reports the records that are still damaged to [`Self::take_damaged`]. It does nothing
+    /// while 262,144 records are known to be damaged.
     pub fn scrub(&self, byte_limit: usize) -> Result<ScrubReport, Error> {
         self.check_indexed()?;
         let (cursor, mut report) = (&mut self.scrub_state.lock().cursor, ScrubReport::default());
-        loop {
+        while self.damage.lock().get_count() < MAX_UNREPAIRED_COUNT {
             let Some((section, totals, end)) = self.index.find_section(cursor.location) else {
                 *cursor = Cursor::default();
                 return Ok(ScrubReport { is_cycle_complete: true, ..report });
@@ -88,6 +93,7 @@ impl Store {
                 }
             }
         }
+        Ok(report)
     }
 
     /// Verifies the records from `cursor` to `end`, which are in one section. Breaks at `byte_limit`.
@@ -170,24 +176,27 @@ impl Store {
     /// Saves the scrub's cursor and the known damage for the next start, if either has changed.
     pub fn save_scrub_state(&self) -> Result<(), Error> {
         let mut state = self.scrub_state.lock();
-        let mut positions = self.damage.lock().list_positions();
+        let (mut positions, first_unsaved) = self.damage.lock().list_positions(MAX_SAVED_COUNT);
+        // The next start finds any further damage again, before it scrubs anything else.
+        let cursor =
+            first_unsaved.map_or(state.cursor, |next| Cursor::at_section(next.get_section()));
         if !self.is_indexed() {
             // `verify_saved_damage` has yet to examine these.
             positions.extend(&state.saved.1);
             positions.sort();
             positions.dedup();
         }
-        if (state.cursor, &positions) != (state.saved.0, &state.saved.1) {
+        if (cursor, &positions) != (state.saved.0, &state.saved.1) {
             let mut data = CURSOR_TAG.to_be_bytes().to_vec();
-            data.put_u64(state.cursor.location.0);
-            data.put_u32(state.cursor.head_count);
+            data.put_u64(cursor.location.0);
+            data.put_u32(cursor.head_count);
             data.resize(POSITION_LEN, 0);
             for (anchor_slot, report_hash) in &positions {
                 data.put_u32(*anchor_slot);
                 data.put_slice(report_hash);
             }
             self.files.write_state(SCRUB_STATE, &data)?;
-            state.saved = (state.cursor, positions);
+            state.saved = (cursor, positions);
         }
         Ok(())
     }

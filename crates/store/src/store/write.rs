@@ -32,6 +32,8 @@ pub struct Writer {
     header: Header,
     /// Absent until the index is complete.
     recent_reports: Option<RecentReports>,
+    /// The length of the longest record that the disk has refused since the last successful probe.
+    refused_len: usize,
 }
 
 struct ActiveSection {
@@ -60,6 +62,7 @@ impl Writer {
             next_section,
             header,
             recent_reports: None,
+            refused_len: 0,
         }
     }
 
@@ -115,16 +118,23 @@ impl Store {
         check_max_len("a batch", batch_len, MAX_BATCH_LEN)?;
         let is_direct = record_lens.iter().any(|&len| len >= self.direct_record_bytes);
         let result = self.commit_batch(records, batch_len, is_direct, duplicates);
-        result.inspect_err(|_| self.write_failures.mark_failing())
+        result.inspect_err(|_| {
+            let refused_len = &mut self.writer.lock().refused_len;
+            *refused_len = record_lens.into_iter().fold(*refused_len, usize::max);
+            self.write_failures.mark_failing();
+        })
     }
 
-    /// Takes every step of a commit, without a record.
+    /// Takes every step of a commit, without a record, for at least the length of any that has failed.
     pub(super) fn probe_commit(&self) -> Result<(), Error> {
         let mut writer = self.writer.lock();
         self.finish_recovery(&mut writer)?;
         self.index.flush_backlog()?;
         let anchor_slot = self.get_anchor_slots().end.saturating_sub(1);
-        self.select_section(&mut writer, anchor_slot)?.file.probe_append(PROBE_LEN)
+        let probe_len = writer.refused_len.max(PROBE_LEN);
+        self.select_section(&mut writer, anchor_slot)?.file.probe_append(probe_len)?;
+        writer.refused_len = 0;
+        Ok(())
     }
 
     fn commit_batch(

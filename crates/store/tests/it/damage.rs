@@ -336,3 +336,26 @@ fn the_scrub_keeps_the_damage_that_release_0_3_0_has_saved() {
     assert_eq!(store.take_damaged(), [records[7].entry.report_hash]);
     assert_eq!(scrub_all(&store).record_count, 50);
 }
+
+#[test]
+fn all_of_20_000_destroyed_records_stay_missing_also_after_a_restart() {
+    let disk = MemoryFileSystem::new(0);
+    let open = || Store::open(Arc::new(disk.clone()), create_config()).unwrap();
+    let (store, records) = (open(), create_records(20_002, 20_002));
+    store.append(&records[..20_001]).unwrap();
+    store.maintain().unwrap();
+    store.append(&records[20_001..]).unwrap();
+    let [first, last] = [0, 20_000].map(|index| locate_shard(&disk, &records[index]));
+    let zeros = vec![0; (last.range.end - first.range.end) as usize];
+    disk.open(&first.path, false).unwrap().write_at(&zeros, first.range.end).unwrap();
+    let count_missing = |store: &Store| store.list_missing(0..u32::MAX, |_, _| true).unwrap().len();
+
+    scrub_all(&store);
+    assert_eq!(count_missing(&store), 20_000);
+    assert_eq!(store.take_damaged().len(), 20_000);
+    store.save_scrub_state().unwrap();
+    // The start examines only the last section for holes.
+    store.append(&[create_record(u64::MAX, 1_000)]).unwrap();
+    drop(store);
+    assert_eq!(count_missing(&open()), 20_000);
+}

@@ -102,3 +102,17 @@ fn a_disk_is_failing_from_any_failed_write_until_maintenance_can_write() {
         assert!(disk.get_used_bytes() < 1 << 20, "the probe was not removed");
     }
 }
+
+#[test]
+fn a_disk_stays_failing_until_it_has_room_for_the_record_that_failed() {
+    let disk = MemoryFileSystem::new(4);
+    let (store, mut record) = (open_store(&disk), create_record(0, 0));
+    record.shard.as_mut().unwrap().bundle_shard = vec![1; 4 << 20].into();
+    disk.set_max_file_len(3 << 20);
+    assert!(store.append(&[record]).is_err());
+    assert!(store.maintain().is_err() && store.get_stats().is_failing);
+
+    disk.set_max_file_len(5 << 20);
+    store.maintain().unwrap();
+    assert!(!store.get_stats().is_failing);
+}
