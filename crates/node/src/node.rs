@@ -135,7 +135,7 @@ impl Node {
                 );
                 let retention_time =
                     load_earlier_retention_time(&directory, &floor, network.parameters());
-                let schedule_log = ScheduleLog::load(directory.files.clone(), network);
+                let schedule_log = Arc::new(ScheduleLog::load(directory.files.clone(), network));
                 Ok::<_, StartError>((directory, floor, retention_time, schedule_log, is_upgrade))
             })
             .await?;
@@ -181,7 +181,7 @@ impl Node {
         let bootstrap_peers = settings.bootstrap_peers.clone();
         let schedule = ScheduleFollower::start(
             peers.clone(),
-            schedule_log,
+            schedule_log.clone(),
             bootstrap_peers,
             time_floor_service.clone(),
             &supervisor,
@@ -201,6 +201,7 @@ impl Node {
             peers: peers.clone(),
             custody: custody.clone(),
             files: files.clone(),
+            schedule_log,
             raw_clock,
             settings: settings.clone(),
             supervisor: supervisor.clone(),

@@ -34,11 +34,21 @@ const HEAD_LEN: usize = frame::HEADER_LEN + 32;
 /// The frame position of a checkpoint. That of an append is the ID of the previous batch.
 const CHECKPOINT_POSITION: u64 = 0;
 
+/// What a [`CheckpointLog`] does with a block that it cannot read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum UnreadableBlocks {
+    /// It fails, and changes nothing.
+    Keep,
+    /// It shortens the log for good, or returns to the previous checkpoint.
+    Discard,
+}
+
 /// An open checkpointed log. After an error, a restart may or may not return the items of that call.
 pub struct CheckpointLog {
     directory: Directory,
     salt: Salt,
     names: [String; 2],
+    unreadable_blocks: UnreadableBlocks,
     /// `None` if a sync failed while the files were read, so that either may have the durable items.
     tail: Option<Tail>,
     /// The active file. `None` if only a checkpoint may follow.
@@ -79,10 +89,12 @@ impl CheckpointLog {
         directory: Directory,
         salt: Salt,
         name: &str,
+        unreadable_blocks: UnreadableBlocks,
     ) -> Result<(Self, Vec<Bytes>), Error> {
         let name = join_name(LEDGER, name)?;
         let names = [0, 1].map(|index| format!("{name}.{index}"));
-        let mut log = Self { directory, salt, names, tail: None, writable_file: None };
+        let mut log =
+            Self { directory, salt, names, unreadable_blocks, tail: None, writable_file: None };
         let Content { tail, items, sync_result, is_end_unreadable } = log.read_content()?;
         log.tail = sync_result.ok().map(|()| tail);
         match log.tail {
@@ -140,6 +152,11 @@ impl CheckpointLog {
         self.writable_file.is_none() || !self.tail.is_some_and(is_short)
     }
 
+    /// Sets disk space aside, so that [`Self::replace`] can write `len` bytes on a full disk.
+    pub fn reserve_checkpoint(&self, len: u64) -> Result<(), Error> {
+        (0..self.names.len()).try_for_each(|index| extend_file(&self.open_or_create(index)?, len))
+    }
+
     fn open_or_create(&self, file_index: usize) -> Result<NamedFile, Error> {
         let (name, directory) = (&self.names[file_index], &self.directory);
         let path = directory.get_path(name);
@@ -160,14 +177,10 @@ impl CheckpointLog {
         }
         // The other file comes first: a full disk must leave room for the next checkpoint.
         for file in [&self.open_or_create(other_index)?, active_file] {
-            let (start, end) = (align(file.get_len()?), needed_len + margin_len);
+            let end = needed_len + margin_len;
             // Growing only after half of the margin is used avoids a sync at every checkpoint.
-            if start < end - margin_len / 2 {
-                let zeros = vec![0; ZERO_CHUNK_LEN.min(end - start) as usize];
-                for offset in (start..end).step_by(zeros.len()) {
-                    file.write(&zeros[..zeros.len().min((end - offset) as usize)], offset)?;
-                }
-                file.sync()?;
+            if align(file.get_len()?) < end - margin_len / 2 {
+                extend_file(file, end)?;
             }
         }
         Ok(())
@@ -202,7 +215,7 @@ impl CheckpointLog {
     }
 
     /// Reads the newest generation whose checkpoint is intact, up to its first damaged or unreadable
-    /// batch. It erases a checkpoint that is unreadable, which could otherwise return and hide later ones.
+    /// batch. It erases a checkpoint that it discards, which could otherwise return and hide later ones.
     fn read_content(&self) -> Result<Content, Error> {
         let (mut sync_result, mut candidates) = (self.directory.sync(LEDGER), Vec::new());
         let erase_checkpoint =
@@ -256,13 +269,17 @@ impl CheckpointLog {
         Ok(head.read_items(file, tail.end)?.map(|items| (head, items)))
     }
 
-    /// Returns `None` if `read` fails twice although the device reads other blocks.
+    /// Returns `None` if `read` fails twice although the device reads other blocks, and such blocks
+    /// may be discarded.
     fn retry_read<T>(&self, read: impl Fn() -> Result<T, Error>) -> Result<Option<T>, Error> {
         if let Ok(value) = read() {
             return Ok(Some(value));
         }
         self.directory.check_readable()?;
-        Ok(read().ok())
+        match self.unreadable_blocks {
+            UnreadableBlocks::Keep => read().map(Some),
+            UnreadableBlocks::Discard => Ok(read().ok()),
+        }
     }
 
     fn decode_head(&self, data: &Bytes, previous_id: u64) -> Option<Head> {
@@ -291,6 +308,19 @@ impl Head {
         };
         Ok(is_intact.then(|| std::iter::from_fn(take_item).collect()))
     }
+}
+
+/// Durably appends zeros to `file`, unless it has `end` bytes.
+fn extend_file(file: &NamedFile, end: u64) -> Result<(), Error> {
+    let start = align(file.get_len()?);
+    if start >= end {
+        return Ok(());
+    }
+    let zeros = vec![0; ZERO_CHUNK_LEN.min(end - start) as usize];
+    for offset in (start..end).step_by(zeros.len()) {
+        file.write(&zeros[..zeros.len().min((end - offset) as usize)], offset)?;
+    }
+    file.sync()
 }
 
 /// Returns the length at which a file with a checkpoint of `checkpoint_len` bytes needs the next one.

@@ -70,6 +70,14 @@ pub enum Error {
     CheckpointNeeded { path: PathBuf },
 }
 
+impl Error {
+    /// Returns whether a write has failed for lack of disk space.
+    pub fn is_disk_full(&self) -> bool {
+        use io::ErrorKind::{QuotaExceeded, StorageFull};
+        matches!(self, Self::Io { source, .. } if matches!(source.kind(), StorageFull | QuotaExceeded))
+    }
+}
+
 /// The reason that a report must not be signed.
 #[derive(Debug, thiserror::Error)]
 pub enum SigningError {

@@ -36,7 +36,7 @@ mod store;
 mod tail_copy;
 mod types;
 
-pub use checkpoint_log::CheckpointLog;
+pub use checkpoint_log::{CheckpointLog, UnreadableBlocks};
 pub use directory::LockWatcher;
 pub use error::{Error, SigningError};
 pub use event_files::{EventAge, EventChunk, EventFileLimits, EventFiles, EventSpan};

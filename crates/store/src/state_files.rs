@@ -16,7 +16,7 @@ use crate::directory::{Directory, LOGS, STATE, join_name};
 use crate::frame::{self, Salt};
 use crate::log::Logs;
 use crate::tail_copy::TAIL_COPIES_LEN;
-use crate::{CheckpointLog, Error, EventFileLimits, EventFiles, Log};
+use crate::{CheckpointLog, Error, EventFileLimits, EventFiles, Log, UnreadableBlocks};
 
 /// [`StateFiles::append_state`] replaces a file that has this many values.
 const MAX_APPENDED_VALUE_COUNT: usize = 1_024;
@@ -143,10 +143,14 @@ impl StateFiles {
 
     /// Opens or creates the checkpointed log `name`, and returns it with its last checkpoint and the
     /// items after it. They are durable, unless the disk refuses to sync, in which case appends fail.
-    /// Damage or an unreadable block shortens the result for good. A device that reads nothing is an error.
+    /// Damage shortens the result for good. A device that reads nothing is an error.
     /// Only one [`CheckpointLog`] per name may be alive.
-    pub fn open_checkpoint_log(&self, name: &str) -> Result<(CheckpointLog, Vec<Bytes>), Error> {
-        CheckpointLog::open(self.directory.clone(), self.salt, name)
+    pub fn open_checkpoint_log(
+        &self,
+        name: &str,
+        unreadable_blocks: UnreadableBlocks,
+    ) -> Result<(CheckpointLog, Vec<Bytes>), Error> {
+        CheckpointLog::open(self.directory.clone(), self.salt, name, unreadable_blocks)
     }
 
     /// Opens the files of the ledger's events. Only one [`EventFiles`] may be alive.

@@ -122,7 +122,7 @@ impl Replica {
                 self.commit_block(block, transition);
             }
             Record::Round(_) | Record::Prevote | Record::Lock(_) => self.logged_votes.push(record),
-            Record::Events(_) => {}
+            Record::Events(_) | Record::Schedule(_) => {}
         }
         Ok(())
     }
@@ -172,8 +172,14 @@ impl Replica {
         first.into_iter().chain(self.list_votes()).collect()
     }
 
-    fn list_votes(&self) -> Vec<Record> {
+    /// Returns the records of the round, the prevote and the lock for the next block.
+    pub fn list_votes(&self) -> Vec<Record> {
         self.voter.as_ref().map_or_else(|| self.logged_votes.clone(), Voter::list_records)
+    }
+
+    /// Obeys `votes`, which an earlier process has listed on this head. This one must have cast none.
+    pub fn restore_votes(&mut self, votes: Vec<Record>) {
+        (self.voter, self.logged_votes) = (None, votes);
     }
 
     /// Returns and forgets what the calls so far have asked for.

@@ -95,7 +95,8 @@ impl Voter {
                 | Record::Snapshot(_)
                 | Record::Authority(_)
                 | Record::Final(_)
-                | Record::Events(_) => {}
+                | Record::Events(_)
+                | Record::Schedule(_) => {}
             }
         }
         voter.start_round(context);

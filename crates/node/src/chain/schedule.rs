@@ -44,7 +44,7 @@ pub struct ScheduleFollower {
 impl ScheduleFollower {
     pub fn start(
         peers: Peers,
-        log: ScheduleLog,
+        log: Arc<ScheduleLog>,
         bootstrap_peers: Vec<PeerDetails>,
         time_floor_service: Arc<TimeFloorService>,
         supervisor: &Supervisor,
@@ -63,7 +63,7 @@ impl ScheduleFollower {
                 config,
             ),
             fetcher: ScheduleFetcher::new(endpoint, schedule, TrafficClass::Background),
-            log: Arc::new(log),
+            log,
             bootstrap_peers,
             reply_budget: create_budget(),
             offer_budget: create_budget(),

@@ -3,7 +3,9 @@
 use std::{fmt::Display, sync::Arc};
 
 use coreguard_protocol::{
-    EpochIndex, Network, Schedule, ScheduleError, codec, messages::RecordDelta,
+    EpochIndex, Network, Schedule, ScheduleError,
+    codec::{self, Encode},
+    messages::RecordDelta,
 };
 use coreguard_store::{Error, Log, StateFiles};
 use parking_lot::Mutex;
@@ -33,10 +35,7 @@ impl ScheduleLog {
     pub fn load(files: Arc<StateFiles>, network: Network) -> Self {
         let schedule = Arc::new(Schedule::new(network));
         // The items after a damaged one are skipped, up to the copy of it that a later run appended.
-        for item in ignore_error(files.read_log(LOG_NAME)) {
-            let delta = codec::decode::<RecordDelta>(&item).map_err(ScheduleError::from);
-            ignore_error(delta.and_then(|delta| schedule.append_delta(delta)));
-        }
+        append_items(&schedule, &ignore_error(files.read_log(LOG_NAME)));
         let end_epoch = schedule.end_epoch();
         let legacy_state = ignore_error(files.read_state(LEGACY_STATE_NAME)).unwrap_or_default();
         let has_legacy_state = !legacy_state.is_empty();
@@ -68,6 +67,20 @@ impl ScheduleLog {
         Ok(*end_epoch)
     }
 
+    /// Saves any new records, and returns the encodings of those that the disk refuses.
+    pub fn save_or_list_unsaved(&self) -> Vec<Vec<u8>> {
+        let end_epoch = self.writer.lock().end_epoch;
+        if self.schedule.end_epoch() <= end_epoch || self.save().is_ok() {
+            return Vec::new();
+        }
+        self.schedule.get_deltas(end_epoch).iter().map(Encode::encode).collect()
+    }
+
+    /// Adds the records that [`Self::save_or_list_unsaved`] has returned to an earlier process.
+    pub fn restore_unsaved(&self, items: &[Vec<u8>]) {
+        append_items(&self.schedule, items);
+    }
+
     /// Atomically replaces the stored records by those of `replacement`, for the next process.
     pub fn replace_records(&self, replacement: &Schedule) -> Result<(), Error> {
         // This removes the legacy value, whose records would be loaded again.
@@ -76,6 +89,13 @@ impl ScheduleLog {
         (writer.log, writer.is_replaced) = (None, true);
         let items = Vec::from_iter(replacement.get_deltas(0).iter().map(codec::encode));
         self.files.replace_log(LOG_NAME, &items)
+    }
+}
+
+fn append_items(schedule: &Schedule, items: &[impl AsRef<[u8]>]) {
+    for item in items {
+        let delta = codec::decode::<RecordDelta>(item.as_ref()).map_err(ScheduleError::from);
+        ignore_error(delta.and_then(|delta| schedule.append_delta(delta)));
     }
 }
 

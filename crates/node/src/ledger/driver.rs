@@ -2,6 +2,7 @@
 //! votes and proposals leave once its records are in the log.
 
 use std::{
+    pin::pin,
     sync::{Arc, atomic::Ordering},
     time::Duration,
 };
@@ -14,25 +15,24 @@ use coreguard_ledger::{
 use coreguard_network::PeerDetails;
 use coreguard_protocol::{ChainView, Public, Validator, codec};
 use coreguard_runtime::{Pool, run_blocking, run_durable_write};
-use coreguard_store::CheckpointLog;
+use coreguard_store::UnreadableBlocks;
+use futures::FutureExt;
 use rand::Rng;
-use rand_chacha::ChaCha8Rng;
 use tokio::{
     sync::{mpsc, oneshot},
-    time::{sleep, timeout},
+    time::{Instant, timeout},
 };
 
-use super::{EventStore, Ledger};
+use super::{
+    EventStore, Ledger,
+    log::{Durability, LedgerLog},
+};
 
-const LOG_NAME: &str = "ledger";
 /// A peer that is further behind gets a snapshot, which at full load has the size of 130 blocks.
 const RECENT_BLOCK_COUNT: usize = 32;
 const MAX_COMMANDS_PER_STEP: usize = 2_048;
-/// All validators append the same blocks, so their checkpoints become due together. Each defers its
-/// own by up to this many appends, or 21 blocks, so that they neither all vote late nor stall a disk
-/// that they share.
-const MAX_DEFERRED_APPEND_COUNT: u32 = 64;
-const OPEN_RETRY_DELAY: Duration = Duration::from_secs(5);
+const OPEN_RETRY_DELAY: Duration = Duration::from_secs(1);
+const OPEN_ERROR_INTERVAL: Duration = Duration::from_secs(30);
 
 pub enum Command {
     /// An encoded [`Request::Deliver`] from a validator. The guard is dropped once it is handled.
@@ -48,13 +48,8 @@ pub enum Command {
 pub struct Driver {
     ledger: Arc<Ledger>,
     replica: Replica,
-    log: CheckpointLog,
+    log: LedgerLog,
     events: Arc<EventStore>,
-    /// Whether the log may lack a record, as after a failed write.
-    is_log_behind: bool,
-    /// The appends that may still precede a checkpoint that is due.
-    deferred_append_count: u32,
-    rng: ChaCha8Rng,
 }
 
 impl Driver {
@@ -63,26 +58,21 @@ impl Driver {
         secret: VoterSecret,
         mut receiver: mpsc::UnboundedReceiver<Command>,
     ) {
-        let mut driver = loop {
-            let (ledger, secret) = (ledger.clone(), secret.clone());
-            match run_blocking(Pool::Short, move || Self::open(ledger, secret)).await {
-                Ok(driver) => break driver,
-                Err(error) => tracing::error!(%error, "cannot read the ledger's log"),
-            }
-            sleep(OPEN_RETRY_DELAY).await;
-        };
+        let mut driver = Self::wait_until_open(&ledger, secret).await;
         let mut commands = Vec::new();
         loop {
             let (mut effects, next_time);
             let step = move || (driver.run_step(commands), driver);
             ((effects, next_time), driver) = run_blocking(Pool::Short, step).await;
-            let is_retry_due = driver.is_log_behind && !effects.messages.is_empty();
+            let is_log_behind = driver.log.durability == Durability::Behind;
+            let is_retry_due = is_log_behind && !effects.messages.is_empty();
             if is_retry_due || effects.needs_checkpoint || !effects.records.is_empty() {
-                if !driver.is_log_behind {
+                if !is_log_behind {
                     driver.send_messages(effects.take_early_messages());
                 }
                 (driver, effects) = run_durable_write(move || {
-                    driver.write_log(&effects);
+                    let Self { ledger, replica, log, events } = &mut driver;
+                    log.write_effects(ledger, replica, events, &effects);
                     (driver, effects)
                 })
                 .await;
@@ -94,17 +84,40 @@ impl Driver {
         }
     }
 
+    /// Retries an unreadable log, until it is readable or the ledger has passed every vote in it.
+    async fn wait_until_open(ledger: &Arc<Ledger>, secret: VoterSecret) -> Self {
+        let mut obsolescence = pin!(ledger.wait_until_votes_are_obsolete().fuse());
+        let (mut unreadable_blocks, mut log_time) = (UnreadableBlocks::Keep, Instant::now());
+        loop {
+            let (this, secret) = (ledger.clone(), secret.clone());
+            let open = move || Self::open(this, secret, unreadable_blocks);
+            match run_blocking(Pool::Short, open).await {
+                Ok(driver) => return driver,
+                Err(error) if Instant::now() >= log_time => {
+                    tracing::error!(%error, "cannot read the ledger's log, so this validator does not vote");
+                    log_time = Instant::now() + OPEN_ERROR_INTERVAL;
+                }
+                Err(_) => {}
+            }
+            if timeout(OPEN_RETRY_DELAY, &mut obsolescence).await.is_ok() {
+                tracing::warn!(
+                    "the ledger has passed this validator's votes, so their unreadable blocks are discarded"
+                );
+                unreadable_blocks = UnreadableBlocks::Discard;
+            }
+        }
+    }
+
     /// Replays the log. It blocks on the disk.
-    fn open(ledger: Arc<Ledger>, secret: VoterSecret) -> Result<Self, coreguard_store::Error> {
-        let (log, items) = ledger.handles.files.open_checkpoint_log(LOG_NAME)?;
-        let chain = &ledger.handles.peers.chain;
+    fn open(
+        ledger: Arc<Ledger>,
+        secret: VoterSecret,
+        unreadable_blocks: UnreadableBlocks,
+    ) -> Result<Self, coreguard_store::Error> {
+        let (log, records) = LedgerLog::open(&ledger, unreadable_blocks)?;
+        let (chain, has_records) = (&ledger.handles.peers.chain, log.has_items);
         let events = Arc::new(EventStore::open(&ledger.handles.files, chain.parameters())?);
-        // A later start would not replay what is appended after an item that it cannot decode.
-        let mut is_log_behind = log.needs_checkpoint();
-        let records = items.iter().map_while(|item| {
-            codec::decode::<Record>(item).inspect_err(|_| is_log_behind = true).ok()
-        });
-        let records = records.inspect(|record| {
+        let records = records.into_iter().inspect(|record| {
             if let Record::Events(ranges) = record {
                 events.buffer_ranges(ranges.iter().cloned());
             }
@@ -115,18 +128,21 @@ impl Driver {
         let replica =
             Replica::new(network, secret, uses_bls_key, random_seed, chain.ledger.clone(), records);
         // Such a log is of a ledger with other rules, whose events must not count.
-        if !items.is_empty() && ledger.read_state(|_| ()).is_none() {
+        if has_records && ledger.read_state(|_| ()).is_none() {
             events.discard_events();
         }
         // Only one call succeeds.
         let _ = ledger.events.set(events.clone());
-        let rng = chain.create_rng("ledger checkpoints");
-        Ok(Self { ledger, replica, is_log_behind, log, events, deferred_append_count: 0, rng })
+        Ok(Self { ledger, replica, log, events })
     }
 
     /// Returns the effects, and the monotonic time of the next step.
     fn run_step(&mut self, commands: Vec<Command>) -> (Effects, Duration) {
         commands.into_iter().for_each(|command| self.run_command(command));
+        if self.log.restore_votes(&self.ledger, &mut self.replica) {
+            // Only one call succeeds.
+            let _ = self.ledger.restoration.set(());
+        }
         let next_time = self.replica.advance(&*self.ledger);
         let effects = self.replica.take_effects();
         // A checkpoint discards the blocks, and so must already find their events.
@@ -162,7 +178,10 @@ impl Driver {
         {
             ledger.publish_head(head);
         }
-        if self.is_log_behind {
+        if self.log.durability == Durability::Votes {
+            messages.retain(|(_, envelope)| !matches!(envelope.message, Message::Proposal(_)));
+        }
+        if self.log.durability == Durability::Behind {
             messages.retain(|(_, envelope)| matches!(envelope.message, Message::Status(_)));
         } else if *ledger.durable_position.borrow() != self.replica.get_position() {
             ledger.durable_position.send_replace(self.replica.get_position());
@@ -215,6 +234,7 @@ impl Driver {
             }
             Command::Import(update, reply) => _ = reply.send(self.import_update(update)),
             Command::CreateSnapshot(reply) => _ = reply.send(self.replica.create_state_update()),
+            Command::GetLock(_) if !self.ledger.restoration.initialized() => {}
             Command::GetLock(reply) => _ = reply.send(self.replica.get_lock()),
             Command::PrepareAuthorityUpdate(blocks, reply) => {
                 _ = reply.send(self.replica.prepare_authority_update(blocks));
@@ -248,32 +268,6 @@ impl Driver {
                 self.replica.import_authority_update(update, roster)
             }
         }
-    }
-
-    fn write_log(&mut self, Effects { records, needs_checkpoint, .. }: &Effects) {
-        let encode = |records: &[Record]| Vec::from_iter(records.iter().map(codec::encode));
-        let is_checkpoint_due = self.log.needs_checkpoint();
-        // On a full disk, an append fails once it exceeds the log's reserve.
-        let is_appended = !needs_checkpoint
-            && !self.is_log_behind
-            && (!is_checkpoint_due || self.deferred_append_count > 0)
-            && self.log.append(&encode(records)).is_ok();
-        let result = if is_appended {
-            self.deferred_append_count -= u32::from(is_checkpoint_due);
-            Ok(())
-        } else {
-            self.deferred_append_count = self.rng.random_range(0..=MAX_DEFERRED_APPEND_COUNT);
-            let mut items = encode(&self.replica.create_checkpoint());
-            items.push(codec::encode(&Record::Events(self.events.list_buffered())));
-            // On a full disk, voting takes precedence over events that peers can supply.
-            self.log.replace(&items).or_else(|_| self.log.replace(&items[..items.len() - 1]))
-        };
-        if let Err(error) = &result
-            && !self.is_log_behind
-        {
-            tracing::error!(%error, "cannot write the ledger's log, so this validator does not vote");
-        }
-        self.is_log_behind = result.is_err();
     }
 
     fn list_peers(&self, recipient: Recipient) -> Vec<PeerDetails> {

@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `assurance` | Decides which stored shards may be assured or confirmed |
 //! | `driver` | The one task that owns the replica: feeds it, logs its records and sends its messages |
+//! | `log` | Makes the head and the votes durable, also on a full disk |
 //! | `delivery` | Carries the messages of the rounds |
 //! | `host` | What the replica reads from the clock, the schedule and the store |
 //! | `server` | Serves CE 226 |
@@ -23,6 +24,7 @@ mod events;
 mod forks;
 mod holdings;
 mod host;
+mod log;
 mod reads;
 mod replies;
 mod server;
@@ -59,7 +61,7 @@ use self::driver::{Command, Driver};
 pub use self::events::{EventStore, Gap};
 use crate::{
     Settings,
-    chain::Peers,
+    chain::{Peers, ScheduleLog},
     custody::Custody,
     limits::{PerPeer, PerPeerMutex},
     request::RequestError,
@@ -103,6 +105,7 @@ pub struct Handles {
     pub peers: Peers,
     pub custody: Arc<Custody>,
     pub files: Arc<StateFiles>,
+    pub schedule_log: Arc<ScheduleLog>,
     pub raw_clock: Arc<dyn Clock>,
     pub settings: Arc<Settings>,
     pub supervisor: Supervisor,
@@ -117,6 +120,8 @@ pub struct Ledger {
     updates: Mutex<replies::UpdateCache>,
     /// The position of the last head that the log has.
     durable_position: watch::Sender<Position>,
+    /// Set once the replica has the last head and the votes of the earlier processes.
+    restoration: SetOnce<()>,
     round: AtomicU32,
     /// The validators of the retained slots. One that has left the mesh needs a head before it stops.
     retained_keys: Mutex<BTreeSet<Public>>,
@@ -155,6 +160,7 @@ impl Ledger {
             recent_blocks: Mutex::default(),
             updates: Mutex::default(),
             durable_position: watch::Sender::default(),
+            restoration: SetOnce::new(),
             round: AtomicU32::default(),
             retained_keys: Mutex::default(),
             conflict_height: AtomicU64::default(),

@@ -46,6 +46,10 @@ impl Ledger {
                 call.request.sender.set_dormant(false);
                 call.reply(&reply?).await
             }
+            // An earlier head than that of its last vote could let a peer confirm a stale one.
+            Some(Request::GetHead) if !self.restoration.initialized() => {
+                Err(Reason::NotSynced.into())
+            }
             // A replaced validator that restarts must confirm its head, for its successor to inherit.
             Some(Request::GetHead) => call.reply(&codec::encode(&self.get_position())).await,
             Some(Request::GetHeadHash) => call.reply(&codec::encode(&self.get_head_id())).await,

@@ -39,6 +39,7 @@ use crate::request::RequestError;
 /// A claim of a later head is usually just ahead of the precommits that this validator is sent.
 const SYNC_DELAY: Duration = Duration::from_millis(100);
 const POLL_RETRY_DELAY: Duration = Duration::from_millis(250);
+const OBSOLESCENCE_POLL_INTERVAL: Duration = Duration::from_secs(2);
 const CONCURRENT_POLL_COUNT: usize = 32;
 /// How long a start waits for a head that fewer than a third claim. It matters only if more disks are
 /// lost than the ledger tolerates, and faulty validators can always cause it.
@@ -119,6 +120,7 @@ impl Ledger {
     /// Waits until this validator and enough others for a quorum have no later head than its own. One
     /// of them has precommitted the last final block, so the head is at least that block's parent.
     async fn confirm_head(&self) {
+        self.restoration.wait().await;
         let (chain, endpoint) = (&self.handles.peers.chain, &self.handles.peers.endpoint);
         let (parameters, mut rng) = (chain.parameters(), chain.create_rng("ledger poll"));
         let (mut claims, mut deadline) = (BTreeMap::<Public, Position>::new(), None);
@@ -187,6 +189,39 @@ impl Ledger {
                 self.request_sync(ahead);
             }
             sleep(POLL_RETRY_DELAY).await;
+        }
+    }
+
+    /// Waits until the ledger is so far beyond any vote of an earlier process that [`Self::confirm_head`]
+    /// permits only later ones. The votes are then not needed, so an unreadable log may be discarded.
+    pub(super) async fn wait_until_votes_are_obsolete(&self) {
+        let (chain, endpoint) = (&self.handles.peers.chain, &self.handles.peers.endpoint);
+        let (parameters, mut required_height) = (chain.parameters(), None);
+        loop {
+            let slot = parameters.get_slot(chain.agreement.wait_for_confirmed_time().await);
+            let epoch = chain.get_latest_epoch(parameters.get_epoch_index(slot));
+            let peers = epoch.roster().validators.iter().map(Validator::to_peer);
+            let peers = peers.filter(|peer| endpoint.get_peer_state(&peer.id).is_connected);
+            let polls = stream::iter(Vec::from_iter(peers.map(|peer| self.poll_head(peer))));
+            let claims: Vec<_> = polls.buffer_unordered(CONCURRENT_POLL_COUNT).collect().await;
+            let own_height = epoch.find_validator(&chain.own_key).map(|_| 0);
+            let heights = claims.into_iter().flatten().map(|(_, position)| position.height);
+            let mut heights = Vec::from_iter(heights.chain(own_height));
+            heights.sort_unstable();
+            // If a quorum is at most at height H, the last vote was for block H + 2. Once a correct
+            // validator has block H + 3, a confirmed head is at least H + 2.
+            let quorum_height = heights.get(parameters.quorum() - 1);
+            required_height =
+                required_height.or(quorum_height.map(|height| height.saturating_add(3)));
+            let proven_height =
+                heights.iter().nth_back(usize::from(parameters.validator_count) / 3);
+            if required_height
+                .zip(proven_height)
+                .is_some_and(|(required, &proven)| proven >= required)
+            {
+                return;
+            }
+            sleep(OBSOLESCENCE_POLL_INTERVAL).await;
         }
     }
 

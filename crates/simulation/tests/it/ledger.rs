@@ -2,7 +2,7 @@
 
 #![allow(clippy::unwrap_used, reason = "a panic fails the test")]
 
-use std::{path::Path, time::Duration};
+use std::time::Duration;
 
 use coreguard_ledger::{Header, Height, Position, Record, Request};
 use coreguard_protocol::{
@@ -10,23 +10,23 @@ use coreguard_protocol::{
     messages::{GuaranteeKey, ListPosition, SurveyRequest, kind},
 };
 use coreguard_simulation::{Cluster, ClusterConfig, FaultyPeer, Forgery, HostIndex, RepeatedKey};
-use coreguard_store::{Fault, FaultKind, FileSystem};
+use coreguard_store::{Fault, FaultKind, FileSystem, UnreadableBlocks};
 use futures::future::join_all;
 use tokio::time::Instant;
 
 use crate::support::*;
 
-fn run_ledger(scenario: impl AsyncFnOnce(&mut Cluster)) {
+pub fn run_ledger(scenario: impl AsyncFnOnce(&mut Cluster)) {
     let defaults = ClusterConfig::new(1, 9);
     run_with(ClusterConfig { block_ms: Some(1_000), uses_bls_keys: true, ..defaults }, scenario);
 }
 
-fn get_head(cluster: &Cluster, host: HostIndex) -> Header {
+pub fn get_head(cluster: &Cluster, host: HostIndex) -> Header {
     cluster.get_host(host).get_status().unwrap().ledger.head.unwrap_or_default()
 }
 
 /// Returns the blocks that the slowest running host has after `slot_count` slots, beyond the highest head now.
-async fn count_new_blocks(cluster: &Cluster, slot_count: u32) -> Height {
+pub async fn count_new_blocks(cluster: &Cluster, slot_count: u32) -> Height {
     let list_heights =
         || cluster.list_running_hosts().into_iter().map(|host| get_head(cluster, host).height);
     let start_height = list_heights().max().unwrap();
@@ -276,26 +276,11 @@ fn blocks_resume_after_every_disk_has_failed_its_syncs() {
 }
 
 /// Requires that `host` is among the voters of new blocks.
-async fn check_voting(cluster: &mut Cluster, host: HostIndex) {
+pub async fn check_voting(cluster: &mut Cluster, host: HostIndex) {
     let others = Vec::from_iter(cluster.list_hosts().filter(|&other| other != host).take(2));
     cluster.kill(others.clone());
     assert!(count_new_blocks(cluster, 3).await >= 10);
     cluster.restart(others).await;
-}
-
-#[test]
-fn validator_with_an_unreadable_log_votes_again() {
-    run_ledger(async |cluster| {
-        for (file_index, offset) in [(0, 0), (1, 0), (0, 4_096), (1, 4_096)] {
-            cluster.wait_slots(2).await;
-            let (disk, path) =
-                (cluster.get_host(8).disk.snapshot(), format!("/data/ledger/ledger.{file_index}"));
-            disk.make_block_unreadable(Path::new(&path), offset);
-            cluster.replace_disk(8, disk);
-            cluster.restart([8]).await;
-            check_voting(cluster, 8).await;
-        }
-    });
 }
 
 #[test]
@@ -304,7 +289,11 @@ fn votes_after_an_undecodable_record_are_replayed() {
         let open_log = async |cluster: &mut Cluster| {
             cluster.kill([8]);
             tokio::time::sleep(Duration::from_millis(100)).await;
-            cluster.open_store(8).files().open_checkpoint_log("ledger").unwrap()
+            cluster
+                .open_store(8)
+                .files()
+                .open_checkpoint_log("ledger", UnreadableBlocks::Keep)
+                .unwrap()
         };
         open_log(cluster).await.0.append(&[vec![u8::MAX].into()]).unwrap();
         cluster.restart([8]).await;

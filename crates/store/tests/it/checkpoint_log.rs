@@ -10,7 +10,7 @@ use rand_chacha::ChaCha8Rng;
 use crate::fixture::*;
 
 fn open_log(disk: &MemoryFileSystem) -> Result<(CheckpointLog, Vec<Bytes>), Error> {
-    open_store(disk).files().open_checkpoint_log("votes")
+    open_store(disk).files().open_checkpoint_log("votes", UnreadableBlocks::Keep)
 }
 
 fn create_item(byte: u8, len: usize) -> Bytes {
@@ -52,7 +52,8 @@ fn acknowledged_items_survive_faults_restarts_and_power_loss() {
                 disk.set_fault(rng.random_bool(0.4).then_some(fault));
             };
             start_random_fault(rng);
-            let (mut log, mut items) = store.files().open_checkpoint_log("votes").unwrap();
+            let (mut log, mut items) =
+                store.files().open_checkpoint_log("votes", UnreadableBlocks::Keep).unwrap();
             assert!(allowed.contains(&items), "seed {seed}");
             if !log.needs_checkpoint() {
                 allowed = vec![items.clone()];
@@ -144,7 +145,7 @@ fn damage_gives_a_prefix_or_the_older_generation_and_later_items_never_return() 
 }
 
 #[test]
-fn unreadable_block_shortens_the_log_and_never_hides_later_items() {
+fn discarded_block_shortens_the_log_and_never_hides_later_items() {
     for (blocks, range) in [
         (&[(1, 0)][..], 0..2),
         (&[(1, 4096)], 2..3),
@@ -156,7 +157,9 @@ fn unreadable_block_shortens_the_log_and_never_hides_later_items() {
         for &(file_index, offset) in blocks {
             disk.make_block_unreadable(&get_path(file_index), offset);
         }
-        let (mut log, mut expected) = open_log(&disk).unwrap();
+        let (mut log, mut expected) = (open_store(&disk).files())
+            .open_checkpoint_log("votes", UnreadableBlocks::Discard)
+            .unwrap();
         assert_eq!(expected, items[range]);
         expected.push(Bytes::from_static(b"later"));
         match log.needs_checkpoint() {
@@ -202,5 +205,16 @@ fn unsynced_checkpoint_does_not_free_the_file_of_the_durable_one() {
         disk.crash_with_torn_blocks();
         let read_items = open_log(&disk).unwrap().1;
         assert!([&items[2..], &items[..1], &items[1..2]].contains(&&read_items[..]));
+    }
+}
+
+#[test]
+fn unreadable_block_is_an_error_and_loses_no_item() {
+    for (file_index, offset) in [(0, 0), (1, 0), (1, 4096), (1, 8192)] {
+        let (disk, items) = create_two_generations();
+        disk.make_block_unreadable(&get_path(file_index), offset);
+        assert!(matches!(open_log(&disk), Err(Error::Io { .. })));
+        disk.restore_unreadable_blocks();
+        assert_eq!(open_log(&disk).unwrap().1, items[2..]);
     }
 }

@@ -1,0 +1,220 @@
+//! Makes the head and the votes durable.
+//!
+//! The *state log* has a checkpoint of the state, and the records after it. The state can outgrow the
+//! space of a full disk, which only later blocks free. The validator then writes to the *vote log*,
+//! whose space is fixed: its position, its votes and one block. It proposes no block meanwhile, so the
+//! parent state of every block is on the disk of that block's proposer. After a restart it fetches that
+//! state, and signs nothing until it has reached the logged position again.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use coreguard_ledger::{CertifiedBlock, Effects, Host, Position, Record, Replica};
+use coreguard_protocol::{
+    Hash,
+    codec::{self, Decode, Encode},
+};
+use coreguard_store::{CheckpointLog, Error, UnreadableBlocks};
+use rand::Rng;
+use rand_chacha::ChaCha8Rng;
+
+use super::{EventStore, Ledger};
+
+const STATE_LOG_NAME: &str = "ledger";
+const VOTE_LOG_NAME: &str = "votes";
+/// A block with a full list, the most statements and a roster of 1,023 validators.
+const VOTE_LOG_LEN: u64 = 768 << 10;
+/// All validators append the same blocks, so their checkpoints become due together. Each defers its
+/// own by up to this many appends, or 21 blocks, so that they neither all vote late nor stall a disk
+/// that they share.
+const MAX_DEFERRED_APPEND_COUNT: u32 = 64;
+/// A checkpoint encodes the whole state, so one that did not fit is not repeated for each vote.
+const CHECKPOINT_RETRY_DELAY: Duration = Duration::from_secs(5);
+
+/// The only item of the vote log, which is empty while the state log is current.
+#[derive(Encode, Decode)]
+struct SavedVotes {
+    position: Position,
+    head_hash: Hash,
+    /// The head, until `votes` has a lock. The proposer of that lock has stored the head's state.
+    head_block: Option<Arc<CertifiedBlock>>,
+    votes: Vec<Record>,
+}
+
+/// What the disk has of the replica.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Durability {
+    /// The state and the votes.
+    Complete,
+    /// The position and the votes, so the validator must not propose.
+    Votes,
+    /// It may lack a record, as after a failed write, so the validator must not vote.
+    Behind,
+}
+
+/// Every method that has a `ledger` parameter blocks on the disk.
+pub struct LedgerLog {
+    state_log: CheckpointLog,
+    vote_log: CheckpointLog,
+    pub durability: Durability,
+    /// Whether the state log had any item at the start, even an undecodable one.
+    pub has_items: bool,
+    /// Whether the vote log may have an item, which takes precedence at its position.
+    has_saved_votes: bool,
+    /// The item of an earlier process, until the replica has reached its position.
+    unrestored_votes: Option<SavedVotes>,
+    last_block: Option<Arc<CertifiedBlock>>,
+    /// The monotonic time before which no checkpoint is tried, after one has found no space.
+    checkpoint_retry_time: Duration,
+    /// The appends that may still precede a checkpoint that is due.
+    deferred_append_count: u32,
+    rng: ChaCha8Rng,
+}
+
+impl LedgerLog {
+    /// Returns the log and the records to replay.
+    pub fn open(
+        ledger: &Ledger,
+        unreadable_blocks: UnreadableBlocks,
+    ) -> Result<(Self, Vec<Record>), Error> {
+        let open_log = |name| ledger.handles.files.open_checkpoint_log(name, unreadable_blocks);
+        let (state_log, items) = open_log(STATE_LOG_NAME)?;
+        let (vote_log, vote_items) = open_log(VOTE_LOG_NAME)?;
+        // Each checkpoint repeats this.
+        let _ = vote_log.reserve_checkpoint(VOTE_LOG_LEN);
+        let records = Vec::from_iter(items.iter().map_while(|item| codec::decode(item).ok()));
+        // A later start would not replay what is appended after an item that it cannot decode.
+        let mut is_behind = state_log.needs_checkpoint() || records.len() < items.len();
+        for record in &records {
+            if let Record::Schedule(deltas) = record {
+                ledger.handles.schedule_log.restore_unsaved(deltas);
+                // The next checkpoint omits them if they are saved, or replaced by others.
+                is_behind = true;
+            }
+        }
+        let log = Self {
+            state_log,
+            vote_log,
+            durability: if is_behind { Durability::Behind } else { Durability::Complete },
+            has_items: !items.is_empty(),
+            has_saved_votes: !vote_items.is_empty(),
+            unrestored_votes: vote_items.first().and_then(|item| codec::decode(item).ok()),
+            last_block: None,
+            checkpoint_retry_time: Duration::ZERO,
+            deferred_append_count: 0,
+            rng: ledger.handles.peers.chain.create_rng("ledger checkpoints"),
+        };
+        Ok((log, records))
+    }
+
+    /// Gives `replica` the content of the vote log once it fits its head. Returns whether the replica
+    /// now has the last head and every vote of the earlier processes.
+    pub fn restore_votes(&mut self, ledger: &Ledger, replica: &mut Replica) -> bool {
+        if let Some(block) = self.unrestored_votes.iter().flat_map(|saved| &saved.head_block).next()
+        {
+            // It fails unless the head is the block's parent.
+            let _ = replica.import_block(block.clone());
+        }
+        let (position, head_hash) = ledger.get_head_id();
+        if let Some(saved) = self.unrestored_votes.take_if(|saved| saved.position <= position) {
+            if saved.head_hash == head_hash {
+                replica.restore_votes(saved.votes);
+                self.last_block = saved.head_block.or(self.last_block.take());
+            }
+            self.durability = Durability::Behind;
+        }
+        self.unrestored_votes.is_none()
+    }
+
+    /// Makes `effects` durable, and sets `durability`.
+    pub fn write_effects(
+        &mut self,
+        ledger: &Ledger,
+        replica: &Replica,
+        events: &EventStore,
+        effects: &Effects,
+    ) {
+        if let Some(last) = effects.blocks.last() {
+            self.last_block = Some(last.block.clone());
+        }
+        let may_append = self.durability == Durability::Complete && !effects.needs_checkpoint;
+        if may_append && self.try_append(&effects.records) {
+            return;
+        }
+        let now = ledger.get_monotonic_time();
+        let result = match self.durability {
+            Durability::Votes if now < self.checkpoint_retry_time => {
+                self.write_votes(ledger, replica)
+            }
+            _ => match self.write_checkpoint(ledger, replica, events) {
+                Err(error)
+                    if error.is_disk_full()
+                        && self.unrestored_votes.is_none()
+                        && self.vote_log.reserve_checkpoint(VOTE_LOG_LEN).is_ok() =>
+                {
+                    self.checkpoint_retry_time = now + CHECKPOINT_RETRY_DELAY;
+                    self.write_votes(ledger, replica)
+                }
+                result => result,
+            },
+        };
+        match &result {
+            Ok(Durability::Votes) if self.durability != Durability::Votes => tracing::warn!(
+                "the disk has no space for the ledger's state, so this validator votes but proposes no block"
+            ),
+            Err(error) if self.durability != Durability::Behind => {
+                tracing::error!(%error, "cannot write the ledger's log, so this validator does not vote");
+            }
+            _ => {}
+        }
+        self.durability = result.unwrap_or(Durability::Behind);
+    }
+
+    /// On a full disk, an append fails once it exceeds the log's reserve.
+    fn try_append(&mut self, records: &[Record]) -> bool {
+        let is_checkpoint_due = self.state_log.needs_checkpoint();
+        let is_appended = (!is_checkpoint_due || self.deferred_append_count > 0)
+            && self.state_log.append(&encode_records(records)).is_ok();
+        self.deferred_append_count -= u32::from(is_appended && is_checkpoint_due);
+        is_appended
+    }
+
+    fn write_checkpoint(
+        &mut self,
+        ledger: &Ledger,
+        replica: &Replica,
+        events: &EventStore,
+    ) -> Result<Durability, Error> {
+        self.deferred_append_count = self.rng.random_range(0..=MAX_DEFERRED_APPEND_COUNT);
+        let mut records = replica.create_checkpoint();
+        // The checkpoint discards the blocks, and the state has no signed schedule record.
+        let deltas = ledger.handles.schedule_log.save_or_list_unsaved();
+        records.extend((!deltas.is_empty()).then_some(Record::Schedule(deltas)));
+        records.push(Record::Events(events.list_buffered()));
+        let items = encode_records(&records);
+        // On a full disk, voting takes precedence over events that peers can supply.
+        (self.state_log.replace(&items))
+            .or_else(|_| self.state_log.replace(&items[..items.len() - 1]))?;
+        if self.has_saved_votes && self.unrestored_votes.is_none() {
+            self.vote_log.replace(&[])?;
+            self.has_saved_votes = false;
+        }
+        // Without the reserve, the validator votes as long as its state fits.
+        let _ = self.vote_log.reserve_checkpoint(VOTE_LOG_LEN);
+        Ok(Durability::Complete)
+    }
+
+    fn write_votes(&mut self, ledger: &Ledger, replica: &Replica) -> Result<Durability, Error> {
+        let ((position, head_hash), votes) = (ledger.get_head_id(), replica.list_votes());
+        let has_lock = votes.iter().any(|record| matches!(record, Record::Lock(_)));
+        let head_block = (self.last_block.clone())
+            .filter(|last| !has_lock && last.block.header.compute_hash() == head_hash);
+        self.has_saved_votes = true;
+        let saved = SavedVotes { position, head_hash, head_block, votes };
+        self.vote_log.replace(&[codec::encode(&saved)]).map(|()| Durability::Votes)
+    }
+}
+
+fn encode_records(records: &[Record]) -> Vec<Bytes> {
+    records.iter().map(codec::encode).collect()
+}
