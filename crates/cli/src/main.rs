@@ -27,7 +27,7 @@ use crate::{
         receipt, run, status, submit, tickets, verify,
     },
     output::Report,
-    process::{run_interruptible, start_watchdog},
+    process::{disable_core_dumps, run_interruptible, start_watchdog},
 };
 
 #[global_allocator]
@@ -114,6 +114,7 @@ fn main() -> ExitCode {
 }
 
 fn run_command(command: Command, is_json: bool) -> Result<Report> {
+    disable_core_dumps()?;
     match command {
         Command::Demo(args) => run_interruptible(demo::run(args)),
         Command::Devnet(args) => commands::devnet::run(args),

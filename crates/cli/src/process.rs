@@ -4,7 +4,9 @@ use std::{net::SocketAddr, num::NonZeroUsize, sync::LazyLock, thread, time::Dura
 
 use anyhow::{Context, Result, anyhow};
 use coreguard_runtime::{build_client_executor, build_executor};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::process::{
+    DumpableBehavior, Resource, Rlimit, getrlimit, set_dumpable_behavior, setrlimit,
+};
 use tokio::{
     net::TcpListener,
     runtime::{Builder, Runtime},
@@ -21,6 +23,11 @@ const LISTEN_BACKLOG: i32 = 8_192;
 
 /// Whether a [`Cleanup`] exists.
 static IS_CLEANING_UP: LazyLock<watch::Sender<bool>> = LazyLock::new(watch::Sender::default);
+
+/// Keeps secret keys out of core dumps. A limit of 0 would not stop a dump that is piped to a program.
+pub fn disable_core_dumps() -> Result<()> {
+    set_dumpable_behavior(DumpableBehavior::NotDumpable).context("cannot disable core dumps")
+}
 
 /// Raises the soft limit on open files, often 1,024, to the hard limit.
 pub fn raise_open_file_limit() {

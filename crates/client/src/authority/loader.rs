@@ -2,9 +2,12 @@
 
 use std::{convert::Infallible, path::Path, sync::Arc, time::Duration};
 
-use coreguard_protocol::{Public, Roster, Schedule};
+use coreguard_protocol::{ChainView, Public, Roster, Schedule};
 use coreguard_recovery::Resolver;
-use tokio::{sync::watch, time::sleep};
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep},
+};
 
 use super::{
     AuthorityError, Change, DesiredStateError, Target, check_quorum,
@@ -17,6 +20,8 @@ use super::{
 use crate::Client;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// An edit waits for a missing quota for half an epoch, and at most this long.
+const MAX_QUOTA_WAIT: Duration = Duration::from_secs(600);
 
 /// What the authority follows.
 #[derive(Clone, Default)]
@@ -105,6 +110,13 @@ impl<'a> Loader<'a> {
             }
             match self.load_file().await {
                 Ok(target) => {
+                    let adopted = state.borrow().target.as_ref().map(|old| old.roster.clone());
+                    let old = adopted.unwrap_or(self.client.schedule.get_last_record().roster);
+                    if target.removals.adds_implicit_limit(&old, &target.roster)
+                        && self.wait_for_quota().await
+                    {
+                        continue;
+                    }
                     if state.borrow().target.as_ref() != Some(&target) {
                         let first_epoch = self.client.schedule.end_epoch();
                         tracing::info!(first_epoch, "the desired state changed");
@@ -118,6 +130,22 @@ impl<'a> Loader<'a> {
                 }
             }
         }
+    }
+
+    /// Waits in case the loaded file still gets the quota of a new rollup, and returns whether it changed.
+    async fn wait_for_quota(&mut self) -> bool {
+        let parameters = self.client.schedule.parameters();
+        let wait = (parameters.slot_duration() * parameters.epoch_slots / 2).min(MAX_QUOTA_WAIT);
+        tracing::info!(?wait, "a new rollup lacks a limit of its quota, so the edit waits for one");
+        let (deadline, loaded) = (Instant::now() + wait, self.loaded_version.take());
+        while Instant::now() < deadline {
+            sleep(POLL_INTERVAL).await;
+            if self.read_text().ok().as_ref() != loaded.as_ref().map(|(text, _)| text) {
+                return true;
+            }
+        }
+        self.loaded_version = loaded;
+        false
     }
 
     /// Calls [`Self::load_text`] for the file's current contents.

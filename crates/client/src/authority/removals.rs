@@ -70,6 +70,19 @@ impl Removals {
         Ok(())
     }
 
+    /// Returns whether `new` adds an authorizer to `old`, and states neither a value nor `"unlimited"`
+    /// for one of its limits.
+    pub(super) fn adds_implicit_limit(&self, old: &Roster, new: &Roster) -> bool {
+        (0..).take(new.authorizers.len()).any(|core| {
+            let known = BTreeSet::from_iter(old.iterate_authorizers(core));
+            new.iterate_authorizers(core).filter(|hash| !known.contains(hash)).any(|hash| {
+                list_limits(&mut new.get_quota(core, hash)).into_iter().any(|(name, limit)| {
+                    limit.is_none() && !self.lifted_limits.contains(&(hash, name))
+                })
+            })
+        })
+    }
+
     fn check_limits(
         &self,
         old: &Roster,
