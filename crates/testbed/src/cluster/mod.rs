@@ -19,6 +19,7 @@ use std::{
     path::{Path, PathBuf},
     sync::Arc,
     thread,
+    time::Duration,
 };
 
 use anyhow::{Context, bail};
@@ -49,6 +50,9 @@ use crate::{
 };
 pub(crate) use layout::draw_regions;
 pub use layout::{Deployment, Layout, MAX_READERS, NodeSpec};
+
+/// Covers the ledger's first blocks, which make the records of replacements final before slot 0.
+const RECORD_OFFER_TIME: Duration = Duration::from_secs(20);
 
 /// What the cluster's tasks share.
 struct Shared {
@@ -158,7 +162,11 @@ impl Cluster {
         let start_time_ms = match deployment.start_time {
             Some(start_time) => start_time.as_millis() as u64,
             None => {
-                get_timestamp() / 1_000 + cpus.estimate_startup(validator_count).as_millis() as u64
+                let has_records =
+                    scenario.faults.iter().any(|fault| fault.kind == FaultKind::Replace);
+                let startup =
+                    cpus.estimate_startup(validator_count) + RECORD_OFFER_TIME * has_records.into();
+                get_timestamp() / 1_000 + startup.as_millis() as u64
             }
         };
         let directory = std::path::absolute(directory)?;
@@ -231,8 +239,10 @@ impl Cluster {
             }
         }
         let Some(node) = layout.list_local_nodes().next() else { return Ok(()) };
-        let peers =
-            Vec::from_iter(layout.list_local_nodes().map(|node| layout.nodes[node].to_peer()));
+        // Successors start later, and fetch the final records from their peers.
+        let validator_count = usize::from(self.shared.scenario.cluster.validators);
+        let running_nodes = layout.list_local_nodes().filter(|&node| node < validator_count);
+        let peers = Vec::from_iter(running_nodes.map(|node| layout.nodes[node].to_peer()));
         let offer = schedule::offer_records(&layout.schedule, layout.nodes[node].address, &peers);
         let result = timeout(get_time_until(layout.timebase.start_time), offer).await;
         (result.map_err(anyhow::Error::from).flatten())

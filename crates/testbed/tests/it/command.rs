@@ -134,6 +134,22 @@ fn holders_are_counted_on_the_disks_at_their_slot() -> anyhow::Result<()> {
 }
 
 #[test]
+fn successor_of_a_replaced_validator_completes_the_quorum() -> anyhow::Result<()> {
+    let directory = tempfile::tempdir()?;
+    let scenario = "name = 'replace'\nseed = 3\nslots = 12
+        cluster = { validators = 6, slot_ms = 2000, rotation_slots = 2, epoch_slots = 4, \
+                    retention_slots = 100 }
+        rollups = [{ name = 'a', count = 1, bytes = 1000 }]
+        faults = [{ kind = 'replace', slots = [4, 20], pick = 'never_faulted', count = 1 },
+                  { kind = 'crash', slots = [7, 20], pick = 'never_faulted', count = 1 }]
+        expect = [{ slots = [8, 11], available_min = 1.0 }]";
+    fs::write(directory.path().join("scenario.toml"), scenario)?;
+    let output = create_command(directory.path(), &["run", "scenario.toml"]).output()?;
+    assert!(output.status.success(), "{}", describe_output(&output));
+    Ok(())
+}
+
+#[test]
 fn exit_codes_tell_an_invalid_scenario_from_one_that_is_not_run() -> anyhow::Result<()> {
     let directory = tempfile::tempdir()?;
     let smoke = fs::read_to_string(format!("{SCENARIO_DIRECTORY}/smoke.toml"))?;
