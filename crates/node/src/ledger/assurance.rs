@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, btree_map};
 
-use coreguard_ledger::{CoreHistory, Entry, EventKind, Permission};
+use coreguard_ledger::{CoreHistory, Entry, EventKind, Permission, State};
 use coreguard_protocol::{CoreIndex, Hash, Reason, Slot, messages::ListPosition};
 
 use super::Ledger;
@@ -100,13 +100,20 @@ impl Confirmer<'_> {
             Permission::Refused => Ok(false),
             Permission::IfCertified => self.is_certified(&report),
             // A pending entry may stay so for good, which must not fail the rest of a request.
-            Permission::Unknown
-                if ledger.is_head_confirmed() && ledger.get_position().height > 0 =>
-            {
-                Ok(false)
-            }
+            Permission::Unknown if self.is_settled(anchor_slot) => Ok(false),
             Permission::Unknown => Err(Reason::NotSynced.into()),
         }
+    }
+
+    /// Returns whether clients ask the ledger about `anchor_slot`. Before that, they take a shard that is
+    /// not confirmed as absent.
+    fn is_settled(&self, anchor_slot: Slot) -> bool {
+        let chain = &self.ledger.handles.peers.chain;
+        let head_slot = self.ledger.read_state(State::get_slot).unwrap_or(0);
+        let slot = chain.get_current_slot().max(head_slot);
+        self.ledger.is_head_confirmed()
+            && self.ledger.get_position().height > 0
+            && anchor_slot < chain.parameters().get_settled_anchor_end(slot)
     }
 
     /// Looks up the core, the closed slot and the report hash of `report`.

@@ -29,6 +29,8 @@ impl Ledger {
         let mut registered = (0, BTreeSet::new());
         let mut last_index = None;
         loop {
+            // A pass that began without the state leaves the term unknown, and so must be repeated soon.
+            let interval = self.read_state(State::get_block_interval);
             if let Some(index) = chain.get_own_index()
                 && last_index.replace(index).is_some_and(|last| last != index)
             {
@@ -40,7 +42,11 @@ impl Ledger {
                 self.get_view().holdings.lock().set_term_start(term_start);
             }
             is_loss_known = is_loss_known || self.load_loss().await.is_ok();
-            while is_loss_known && let Ok(true) = self.scan_store().await {}
+            // The scan can take long, so it follows the term.
+            while interval.is_some()
+                && is_loss_known
+                && let Ok(true) = self.scan_store().await
+            {}
             self.check_lost_slots(&mut registered).await;
             if let Some(predecessor) = predecessor.flatten()
                 && self.get_view().with_holdings(|holdings, state| holdings.needs_inherited(state))
@@ -49,7 +55,6 @@ impl Ledger {
             {
                 tracing::debug!(%error, "cannot read the undecided entries of the predecessor");
             }
-            let interval = self.read_state(State::get_block_interval);
             sleep_approximately(
                 interval.unwrap_or(STATE_POLL_INTERVAL).min(chain.parameters().slot_duration()),
             )
