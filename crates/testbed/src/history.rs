@@ -66,6 +66,10 @@ pub enum ValidatorEvent {
         shape: BlockShape,
         certified: Vec<PackagePrefix>,
     },
+    /// The process is connected to a quorum for the first time.
+    QuorumConnected,
+    /// The process has ended its first sync.
+    Synced,
 }
 
 /// What explains the time that a block has taken.

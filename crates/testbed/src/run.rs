@@ -126,6 +126,7 @@ fn summarize_host(
         slot_usage,
         settings,
         blocks,
+        restarts,
     } = ValidatorHistory::read(layout)?;
     let (mut tallies, guarantees) =
         check_host(layout, &outcome.plan, &clients, guarantees, end_time)?;
@@ -154,6 +155,7 @@ fn summarize_host(
         },
         packages,
         blocks: blocks.into_blocks(),
+        restarts,
         reads: clients.reads.into_iter().map(|record| record.outcome).collect(),
         guarantees,
         signatures,

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use serde_with::serde_as;
 
 use crate::{
-    checker::{BlockObservation, Tally, Violation},
+    checker::{BlockObservation, Restart, Tally, Violation},
     faults::Injection,
     history::{DiskSample, HolderSample, NamedValue, ResourceSample},
     scenario::{Defect, Overrides},
@@ -37,6 +37,9 @@ pub struct Summary {
     pub timelines: Vec<Timeline>,
     /// The distinct blocks of this host's validators.
     pub blocks: Vec<BlockObservation>,
+    /// The processes of this host's validators, except the first of each.
+    #[serde(default)]
+    pub restarts: Vec<Restart>,
     /// Totals over this host's validators and builders.
     pub counters: BTreeMap<String, u64>,
     pub slot_usage: SlotUsage,

@@ -22,6 +22,17 @@ use crate::{
 pub const COPY_BATCH_SIZE: usize = 256;
 /// Copying this many guarantees takes about as much CPU time as one small request.
 pub(super) const GUARANTEES_PER_REQUEST: usize = 16;
+/// The peers that are asked for one batch at a time, however late their replies are.
+const MAX_OPEN_SOURCE_COUNT: usize = 16;
+
+/// Whether a copy yields to the validator's load.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Pacing {
+    /// It does not.
+    Immediate,
+    /// It waits for the turns of background work.
+    Background,
+}
 
 pub fn get_position(entry: &Entry) -> ListPosition {
     ListPosition { anchor_slot: entry.anchor_slot, report_hash: entry.report_hash.into() }
@@ -60,15 +71,31 @@ impl Synchronizer {
     /// that supplies none is not asked again.
     pub(super) async fn copy_guarantees(
         &self,
+        peers: Vec<PeerDetails>,
+        positions: &[ListPosition],
+    ) -> Vec<VerifiedGuarantee> {
+        self.request_guarantees(peers, positions, Pacing::Background).await
+    }
+
+    pub(super) async fn pace_copy(&self, pacing: Pacing, guarantee_count: usize) {
+        if pacing == Pacing::Background {
+            self.load.pace_background(guarantee_count.div_ceil(GUARANTEES_PER_REQUEST)).await;
+        }
+    }
+
+    /// As [`Self::copy_guarantees`], with `pacing` before each request.
+    pub(super) async fn request_guarantees(
+        &self,
         mut peers: Vec<PeerDetails>,
         positions: &[ListPosition],
+        pacing: Pacing,
     ) -> Vec<VerifiedGuarantee> {
         let (mut absent, mut guarantees) =
             (BTreeSet::from_iter(positions.iter().copied()), Vec::new());
         while !absent.is_empty() {
             let batch = absent.iter().take(COPY_BATCH_SIZE);
             let hashes = &Vec::from_iter(batch.map(|position| position.report_hash));
-            self.load.pace_background(hashes.len().div_ceil(GUARANTEES_PER_REQUEST)).await;
+            self.pace_copy(pacing, hashes.len()).await;
             let mut copies = Vec::new();
             for (index, peer) in peers.iter().enumerate() {
                 let absent = &absent;
@@ -80,8 +107,9 @@ impl Synchronizer {
                     (!reply.is_empty()).then_some((index, reply))
                 });
             }
-            let copies =
-                Fanout::new(copies, 1).widen_every(self.load.scale_duration(COPY_HEDGE_DELAY));
+            let copies = Fanout::new(copies, 1)
+                .widen_every(self.load.scale_duration(COPY_HEDGE_DELAY))
+                .limit_width(MAX_OPEN_SOURCE_COUNT);
             let Some((index, reply)) = copies.collect_answers(1).await.pop() else { break };
             // A long reply is cut short. Its sender goes last, since a faulty one may send one at a time.
             peers.drain(..index);

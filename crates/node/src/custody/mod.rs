@@ -31,6 +31,7 @@ mod handover;
 mod index_rebuild;
 mod ingest;
 mod inventory;
+mod listings;
 mod maintenance;
 mod open_slots;
 mod parents;

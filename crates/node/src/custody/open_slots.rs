@@ -1,20 +1,17 @@
 //! Finds the reports of open slots that this validator has missed, so that repair never waits for the
 //! ledger. It runs once after each interruption, and regularly during a halt or a backlog.
 
-use std::{collections::BTreeSet, ops::Range, sync::Arc};
+use std::{ops::Range, sync::Arc};
 
-use coreguard_ledger::Entry;
 use coreguard_protocol::{
-    ChainView, DISTRIBUTION_SLOTS, PeerDetails, Reason, Slot,
-    messages::{ListPosition, MAX_REQUESTED_POSITIONS},
+    ChainView, DISTRIBUTION_SLOTS, PeerDetails, Reason, Slot, messages::MAX_REQUESTED_POSITIONS,
 };
 use coreguard_request::Fanout;
 use coreguard_runtime::sleep_approximately;
 use futures::FutureExt;
-use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
-use super::{Origin, Synchronizer, adoption::COPY_BATCH_SIZE};
+use super::{Synchronizer, adoption::Pacing, listings::ListedCopies};
 use crate::{
     request::RequestError,
     timing::{COPY_HEDGE_DELAY, REPAIR_TIMEOUT},
@@ -25,6 +22,8 @@ use crate::{
 const MAX_LISTER_COUNT: usize = 48;
 /// The first listers supply the absent guarantees, which the later ones then need not.
 const CONCURRENT_LISTER_COUNT: usize = 4;
+/// Faulty listers can stay open, and about half as many as correct ones are asked.
+const MAX_OPEN_LISTER_COUNT: usize = 2 * MAX_LISTER_COUNT;
 /// After an interruption, a running ledger supplies its head and events within this many slots.
 const LEDGER_WAIT_SLOTS: u32 = 2;
 
@@ -99,14 +98,15 @@ impl Synchronizer {
         if !self.peers.is_connected_to_two_thirds() {
             return Err(Reason::NotSynced.into());
         }
-        let (anchors, late) = (&(start..anchors.end), &Mutex::default());
+        let (anchors, copies) = (&(start..anchors.end), &ListedCopies::new(Pacing::Background));
         let own_count = usize::from(self.chain.get_own_index().is_some());
         let lister_count = MAX_LISTER_COUNT.min(self.chain.parameters().two_thirds() - own_count);
         let mut rng = self.chain.create_rng("open slots");
         let comparisons = (self.peers.sample(&mut rng))
-            .map(|peer| async move { self.collect_late_entries(&peer, anchors, late).await });
+            .map(|peer| async move { self.collect_late_entries(&peer, anchors, copies).await });
         let ends = Fanout::new(comparisons, CONCURRENT_LISTER_COUNT)
             .widen_every(self.load.scale_duration(COPY_HEDGE_DELAY))
+            .limit_width(MAX_OPEN_LISTER_COUNT)
             .collect_answers(lister_count)
             .await;
         if ends.len() < lister_count {
@@ -116,11 +116,10 @@ impl Synchronizer {
             // No other lister replaces a predecessor, and a faulty one can list without end.
             let duration = self.load.scale_duration(REPAIR_TIMEOUT).max(self.get_sweep_interval());
             let peer = tenure.holder.to_peer();
-            let _ = timeout(duration, self.collect_late_entries(&peer, anchors, late)).await;
+            let _ = timeout(duration, self.collect_late_entries(&peer, anchors, copies)).await;
         }
-        let mut entries = Vec::from_iter(std::mem::take(&mut late.lock().entries));
+        let mut entries = copies.list_refused();
         entries.retain(|entry| self.is_undecided(entry));
-        entries.sort_by_key(|entry| entry.anchor_slot);
         for batch in entries.rchunks(MAX_REQUESTED_POSITIONS) {
             self.admit_candidates(batch.to_vec()).await?;
         }
@@ -128,60 +127,24 @@ impl Synchronizer {
         Ok(ends.into_iter().fold(anchors.end, Slot::min))
     }
 
-    /// Runs [`Self::copy_late_entries`] on the listing of at least one whole slot of `anchors`. Returns
+    /// Runs [`Self::copy_listed`] on the listing of at least one whole slot of `anchors`. Returns
     /// the end of those slots, unless `peer` fails to supply what it lists.
     async fn collect_late_entries(
         &self,
         peer: &PeerDetails,
         anchors: &Range<Slot>,
-        late: &Mutex<LateEntries>,
+        copies: &ListedCopies,
     ) -> Option<Slot> {
         let mut after = None;
         loop {
             self.load.pace_poll(1).await;
             let listing;
             (listing, after) = self.list_pages(peer, anchors.clone(), after).await?;
-            self.copy_late_entries(peer, listing.entries, late).await?;
+            self.copy_listed(peer, listing.entries, copies).await.ok()?.then_some(())?;
             let end = after.map_or(anchors.end, |last| last.anchor_slot);
             if end > anchors.start {
                 return Some(end);
             }
         }
     }
-
-    /// Stores the absent guarantees of `listed` if they may still be pushed, and otherwise adds them to
-    /// `late`. Returns `None` if `peer` fails to supply them.
-    async fn copy_late_entries(
-        &self,
-        peer: &PeerDetails,
-        listed: Vec<ListPosition>,
-        late: &Mutex<LateEntries>,
-    ) -> Option<()> {
-        let mut absent = self.select_absent(listed.into_iter().collect()).await.ok()?;
-        loop {
-            absent.retain(|position| !late.lock().positions.contains(position));
-            let batch = Vec::from_iter(absent.iter().copied().take(COPY_BATCH_SIZE));
-            if batch.is_empty() {
-                return Some(());
-            }
-            let guarantees = self.copy_guarantees(vec![peer.clone()], &batch).await;
-            let stored = self.store_guarantees(Origin::Live, guarantees.clone()).await.ok()?;
-            let mut late = late.lock();
-            for guarantee in &guarantees {
-                late.positions.insert(guarantee.into());
-                late.entries
-                    .extend((!stored.contains(&guarantee.into())).then(|| Entry::from(guarantee)));
-            }
-            (guarantees.len() == batch.len()).then_some(())?;
-        }
-    }
-}
-
-/// The absent reports that one comparison has found.
-#[derive(Default)]
-struct LateEntries {
-    /// Those whose guarantee a lister has supplied.
-    positions: BTreeSet<ListPosition>,
-    /// Those of them that ingest has refused as a push.
-    entries: Vec<Entry>,
 }

@@ -10,9 +10,8 @@ use coreguard_protocol::{
 };
 use coreguard_request::{Decision, Fanout, methods::ListGuarantees};
 use coreguard_runtime::sleep_approximately;
-use tokio::time::timeout;
 
-use super::{Origin, Synchronizer, adoption::COPY_BATCH_SIZE};
+use super::{Synchronizer, adoption::Pacing, listings::ListedCopies};
 use crate::{
     request::RequestError,
     timing::{BACKLOG_DELAY, COPY_HEDGE_DELAY},
@@ -26,22 +25,18 @@ const MAX_RECENT_AGE_SLOTS: Slot = 3;
 const SYNCED_LISTER_COUNT: usize = 2;
 /// The listings that suffice otherwise, as after a restart of all validators.
 const MAX_LISTER_COUNT: usize = 6;
+/// With a third faulty, this many listers precede `MAX_LISTER_COUNT` correct ones once in 18 million.
+const MAX_OPEN_LISTER_COUNT: usize = 24;
 /// Bounds the entries in memory. One slot of 1,023 validators fills four pages at the default budget.
 const MAX_PAGE_COUNT: usize = 8;
-
-/// A peer's listing, of which every absent guarantee that may still be pushed has been copied.
-struct Listing {
-    is_synced: bool,
-    /// The end of the slots in which it has guarantees that are absent and can no longer be pushed.
-    late_end: Slot,
-}
 
 impl Synchronizer {
     pub(super) async fn follow_recent(self: Arc<Self>) {
         let (progress, slot) = (&self.custody.progress, self.wait_for_agreed_slot().await);
         // `Signer` signs no anchor before `first_slot`, so older history can wait for spare time.
         let first_slot = slot.saturating_sub(RECENT_AGE_SLOTS);
-        self.retry(|| self.compare_listings(first_slot..Slot::MAX)).await;
+        // This comparison does not yield to load, because a validator that is syncing adds to the load.
+        self.retry(|| self.compare_listings(first_slot..Slot::MAX, Pacing::Immediate)).await;
         progress.set_caught_up();
         tracing::info!(slot, "synced with peers");
         self.wait_for_index().await;
@@ -73,7 +68,11 @@ impl Synchronizer {
             }
             _ => (first_live_anchor..first_live_anchor, first_live_anchor..Slot::MAX),
         };
-        let late_end = if anchors.is_empty() { 0 } else { self.compare_listings(anchors).await? };
+        let late_end = if anchors.is_empty() {
+            0
+        } else {
+            self.compare_listings(anchors, Pacing::Background).await?
+        };
         check_connections()?;
         Ok(recent.start.max(late_end)..end.max(recent.end).max(late_end))
     }
@@ -85,91 +84,75 @@ impl Synchronizer {
         MAX_RECENT_AGE_SLOTS.min(RECENT_AGE_SLOTS + extra_slots)
     }
 
-    /// Returns the highest [`Listing::late_end`].
-    async fn compare_listings(&self, anchors: Range<Slot>) -> Result<Slot, RequestError> {
-        let (copy_turn, mut rng) =
-            (&tokio::sync::Mutex::default(), self.chain.create_rng("recent"));
+    /// Copies the absent guarantees of `anchors` that may still be pushed. Returns the end of the slots
+    /// in which peers have guarantees that are absent and can no longer be pushed.
+    async fn compare_listings(
+        &self,
+        anchors: Range<Slot>,
+        pacing: Pacing,
+    ) -> Result<Slot, RequestError> {
+        let (copies, mut rng) = (&ListedCopies::new(pacing), self.chain.create_rng("recent"));
         let comparisons = self.peers.sample(&mut rng).enumerate().map(|(index, peer)| {
             let anchors = anchors.clone();
             async move {
                 // Under load every listing is late, and their number would double at each interval.
-                self.load.pace_background(usize::from(index >= SYNCED_LISTER_COUNT)).await;
-                self.compare_listing(peer, anchors, copy_turn).await
+                if pacing == Pacing::Background && index >= SYNCED_LISTER_COUNT {
+                    self.load.pace_poll(1).await;
+                }
+                self.compare_listing(peer, anchors, copies).await
             }
         });
         let listings = Fanout::new(comparisons, SYNCED_LISTER_COUNT)
-            .widen_every(self.load.scale_duration(COPY_HEDGE_DELAY));
+            .widen_every(self.load.scale_duration(COPY_HEDGE_DELAY))
+            .limit_width(MAX_OPEN_LISTER_COUNT);
         let max_count = MAX_LISTER_COUNT.min(self.chain.parameters().recovery_threshold());
-        let (mut count, mut synced_count, mut late_end) = (0, 0, 0);
+        let (mut count, mut synced_count) = (0, 0);
         let mut outcome = Err(Reason::NotSynced.into());
-        let add_listing = |listing: Result<Option<Listing>, RequestError>| {
+        let add_listing = |listing: Result<Option<bool>, RequestError>| {
             match listing {
                 Ok(None) => return Decision::Continue,
-                Ok(Some(listing)) => {
+                Ok(Some(is_synced)) => {
                     count += 1;
-                    synced_count += usize::from(listing.is_synced);
-                    late_end = late_end.max(listing.late_end);
+                    synced_count += usize::from(is_synced);
                     if synced_count < SYNCED_LISTER_COUNT && count < max_count {
                         return Decision::Continue;
                     }
-                    outcome = Ok(late_end);
+                    outcome = Ok(());
                 }
                 Err(error) => outcome = Err(error),
             }
             Decision::Stop
         };
         listings.run(add_listing).await;
-        outcome
+        outcome?;
+        // Ingest refuses a guarantee that has become late during the copy.
+        let first_live_anchor = self.chain.get_current_slot().saturating_sub(DISTRIBUTION_SLOTS);
+        let refused_slots = copies.list_refused().into_iter().map(|entry| entry.anchor_slot);
+        Ok(refused_slots.filter(|&slot| slot < first_live_anchor).max().map_or(0, |slot| slot + 1))
     }
 
-    /// Returns `None` if `peer` fails to supply what it lists. Only a local failure is an error.
+    /// Returns whether `peer` is synced, or `None` if it fails to supply what it lists. Only a local
+    /// failure is an error.
     async fn compare_listing(
         &self,
         peer: PeerDetails,
         anchors: Range<Slot>,
-        copy_turn: &tokio::sync::Mutex<()>,
-    ) -> Result<Option<Listing>, RequestError> {
-        let (mut listing, mut after) = (Listing { is_synced: true, late_end: 0 }, None);
+        copies: &ListedCopies,
+    ) -> Result<Option<bool>, RequestError> {
+        let (mut is_synced, mut after) = (true, None);
         loop {
             let Some((pages, next)) = self.list_pages(&peer, anchors.clone(), after).await else {
                 return Ok(None);
             };
-            let Some(late_end) = self.copy_listed(&peer, pages.entries, copy_turn).await? else {
+            if !self.copy_listed(&peer, pages.entries, copies).await? {
                 return Ok(None);
-            };
-            listing.is_synced &= pages.is_synced;
-            listing.late_end = listing.late_end.max(late_end);
+            }
+            is_synced &= pages.is_synced;
             if next.is_none() {
-                return Ok(Some(listing));
+                return Ok(Some(is_synced));
             }
             after = next;
         }
-    }
-
-    /// Returns the [`Listing::late_end`] of `entries`, or `None` if `peer` fails to supply them.
-    async fn copy_listed(
-        &self,
-        peer: &PeerDetails,
-        entries: Vec<ListPosition>,
-        copy_turn: &tokio::sync::Mutex<()>,
-    ) -> Result<Option<Slot>, RequestError> {
-        // Peers list the same guarantees, so the later ones usually find them stored.
-        let _turn = timeout(self.load.scale_duration(COPY_HEDGE_DELAY), copy_turn.lock()).await;
-        let mut absent = self.select_absent(entries.into_iter().collect()).await?;
-        for batch in Vec::from_iter(absent.clone()).chunks(COPY_BATCH_SIZE) {
-            let guarantees = self.copy_guarantees(vec![peer.clone()], batch).await;
-            let is_supplied = guarantees.len() == batch.len();
-            for position in self.store_guarantees(Origin::Live, guarantees).await? {
-                absent.remove(&position);
-            }
-            if !is_supplied {
-                return Ok(None);
-            }
-        }
-        // Ingest refuses a guarantee that has become late during the copy.
-        let first_live_anchor = self.chain.get_current_slot().saturating_sub(DISTRIBUTION_SLOTS);
-        let last_late = absent.range(..ListPosition::from_slot(first_live_anchor)).next_back();
-        Ok(Some(last_late.map_or(0, |last| last.anchor_slot + 1)))
     }
 
     /// Returns the first pages that `peer` lists of `anchors` after `after`. If it may have further ones,

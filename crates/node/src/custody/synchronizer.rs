@@ -3,6 +3,7 @@
 //! | Module | Duty |
 //! |---|---|
 //! | `recent` | Copies the newest guarantees from a few peers |
+//! | `listings` | Copies what several peers list, once |
 //! | `certified` | Copies the guarantees that the ledger's events name, from a saved `cursor` |
 //! | `open_slots` | Finds the missed reports of open slots in the listings of peers |
 //! | `candidates` | Stores uncertified reports that enough validators hold |

@@ -39,6 +39,7 @@ pub struct Fanout<I> {
     requests: I,
     width: usize,
     widening_interval: Option<Duration>,
+    max_width: usize,
     first_decision: Decision,
 }
 
@@ -49,6 +50,7 @@ impl<F: Future, I: Iterator<Item = F>> Fanout<I> {
             requests: requests.into_iter(),
             width: width.max(1),
             widening_interval: None,
+            max_width: usize::MAX,
             first_decision: Decision::Continue,
         }
     }
@@ -58,6 +60,12 @@ impl<F: Future, I: Iterator<Item = F>> Fanout<I> {
         Self { widening_interval: Some(interval), ..self }
     }
 
+    /// Ends the doubling at `max_width`. Requests that share a local queue need this, because each
+    /// further one delays the others.
+    pub fn limit_width(self, max_width: usize) -> Self {
+        Self { max_width: max_width.max(self.width), ..self }
+    }
+
     /// Sets the decision that holds until the first reply.
     pub fn with_first_decision(self, first_decision: Decision) -> Self {
         Self { first_decision, ..self }
@@ -65,9 +73,9 @@ impl<F: Future, I: Iterator<Item = F>> Fanout<I> {
 
     /// Passes each reply to `decide`, until that stops the requests or none is left.
     pub async fn run(self, decide: impl FnMut(F::Output) -> Decision) {
-        let Self { requests, width, widening_interval, first_decision } = self;
+        let Self { requests, width, widening_interval, max_width, first_decision } = self;
         let plan = Plan {
-            policy: Policy::Window { widening_interval },
+            policy: Policy::Window { widening_interval, max_width },
             required_count: width,
             transfer_time: Duration::ZERO,
             round_trip: Duration::ZERO,
@@ -152,6 +160,18 @@ mod tests {
             (0..1_000).map(async |peer| if peer < 100 { pending().await } else { Some(peer) });
         let answers = Fanout::new(requests, 1).widen_every(INTERVAL).collect_answers(2).await;
         assert_eq!((answers, start.elapsed()), (vec![100, 101], 7 * INTERVAL));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn widening_ends_at_the_limit() {
+        let request_count = Cell::new(0);
+        let requests = (0..1_000).map(async |_| {
+            request_count.set(request_count.get() + 1);
+            pending::<Option<()>>().await
+        });
+        let fanout = Fanout::new(requests, 2).widen_every(INTERVAL).limit_width(5);
+        tokio::time::timeout(20 * INTERVAL, fanout.collect_answers(1)).await.unwrap_err();
+        assert_eq!(request_count.get(), 5);
     }
 
     #[tokio::test(start_paused = true)]

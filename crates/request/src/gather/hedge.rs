@@ -51,6 +51,8 @@ pub enum Policy {
         /// That number doubles at this interval, so that any number of peers that are silent, or
         /// fail slowly, costs a logarithmic number of intervals.
         widening_interval: Option<Duration>,
+        /// The doubling ends at this number.
+        max_width: usize,
     },
 }
 
@@ -262,7 +264,7 @@ impl Hedge {
 
     /// Returns when [`Self::start_requests`] may next return a candidate, if nothing arrives first.
     pub fn get_wake_time(&self, now: Instant) -> Option<Instant> {
-        if let Policy::Window { widening_interval } = self.plan.policy {
+        if let Policy::Window { widening_interval, .. } = self.plan.policy {
             return Some(self.started_at + widening_interval? * (self.count_widenings(now) + 1));
         }
         let oldest_timely = self.pending.get(self.count_overdue(now));
@@ -304,15 +306,16 @@ impl Hedge {
                 self.plan.get_tolerant_count(deficit).max(observed.ceil() as usize)
             }
             Policy::Staggered | Policy::Exact => deficit,
-            Policy::Window { .. } => {
+            Policy::Window { max_width, .. } => {
                 let factor = 2usize.saturating_pow(self.count_widenings(now));
-                self.plan.required_count.saturating_mul(factor).saturating_sub(overdue_count)
+                let width = self.plan.required_count.saturating_mul(factor).min(max_width);
+                width.saturating_sub(overdue_count)
             }
         }
     }
 
     fn count_widenings(&self, now: Instant) -> u32 {
-        let Policy::Window { widening_interval: Some(interval) } = self.plan.policy else {
+        let Policy::Window { widening_interval: Some(interval), .. } = self.plan.policy else {
             return 0;
         };
         ((now - self.started_at).as_nanos() / interval.as_nanos()) as u32

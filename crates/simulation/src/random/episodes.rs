@@ -1,19 +1,23 @@
 //! Sequences of faults that independent draws would almost never produce. Each draws its own hosts,
 //! order and durations.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use coreguard_client::PackageBuilder;
 use coreguard_protocol::{
     Slot, codec,
     messages::{ShareHeader, kind},
 };
+use futures::future::join_all;
 use rand::{
     Rng,
     seq::{IndexedRandom, IteratorRandom},
 };
+use tokio::time::sleep;
 
 use super::{MAX_RESYNC_SLOTS, checks, faults::FaultInjector, workload::Workload};
-use crate::{Cluster, FaultyPeer, HostIndex, TestPackage};
+use crate::{Cluster, FaultyPeer, HostIndex, TestPackage, Violation};
 
 /// A read's timeout is 20 slots or more.
 const MAX_SILENT_SLOTS: Slot = 10;
@@ -21,6 +25,8 @@ const MAX_SILENT_SLOTS: Slot = 10;
 const MISLED_SLOTS: Slot = 16;
 /// Exceeds the length of a run.
 const LONG_ERROR_SLOTS: Slot = 1_200;
+/// From a restarted validator's connection to a quorum until it signs and assures.
+const MAX_FIRST_SYNC_SLOTS: Slot = 2;
 
 /// Puts all clocks ahead and corrects them, around the loss of a guarantor's disk. That guarantor
 /// is asked twice for a signature that never becomes a guarantee.
@@ -203,4 +209,46 @@ pub async fn mislead_backfill(
     drop(peers);
     stalled_hosts.iter().for_each(|&host| cluster.get_host(host).behavior.lock().rewrite = None);
     cluster.restart(liars).await;
+}
+
+/// Up to a third of a healthy network miss some packages, and return on machines whose timers are late.
+pub async fn restart_under_load(cluster: &mut Cluster, workload: &mut Workload) {
+    let (parameters, slot) = (cluster.parameters().clone(), cluster.get_slot());
+    let max_count = usize::from(parameters.validator_count) - parameters.quorum();
+    let count = cluster.rng.random_range(1..=max_count);
+    let validators = (0..parameters.validator_count).choose_multiple(&mut cluster.rng, count);
+    let hosts = Vec::from_iter(validators.into_iter().map(|index| cluster.get_holder(index, slot)));
+    let stall_time = Duration::from_millis(cluster.rng.random_range(0..=60));
+    tracing::info!(?hosts, ?stall_time, "restarting under load");
+    *workload.counters.entry("restarts under load").or_default() += count as u64;
+    cluster.kill(hosts.iter().copied());
+    workload.run(cluster, 2.0).await;
+
+    let (cpus, stalled_hosts) = (cluster.cpus.clone(), hosts.clone());
+    let stalls = tokio::spawn(async move {
+        loop {
+            stalled_hosts.iter().for_each(|&host| cpus.stall_host(host, stall_time));
+            sleep(stall_time + Duration::from_millis(10)).await;
+        }
+    });
+    // A validator measures its load while it connects, which takes seconds in a large network.
+    cluster.isolate(&hosts);
+    cluster.restart(hosts.iter().copied()).await;
+    sleep(Duration::from_secs(2)).await;
+    cluster.isolate(&[]);
+    let cluster = &*cluster;
+    let check_sync = async |&host: &HostIndex| {
+        let node = cluster.get_host(host).node.as_ref().expect("the host has restarted");
+        let has_quorum = |_: &Cluster| node.count_connections().live_count >= parameters.quorum();
+        let is_synced = |_: &Cluster| !node.get_status().is_syncing;
+        if !(cluster.wait_until(MAX_RESYNC_SLOTS, has_quorum).await
+            && cluster.wait_until(MAX_FIRST_SYNC_SLOTS, is_synced).await)
+        {
+            let cause = format!("restarted host {host} does not sign: {:?}", node.get_status());
+            cluster.observer.report(Violation::NoProgress(cause));
+        }
+    };
+    join_all(hosts.iter().map(check_sync)).await;
+    stalls.abort();
+    workload.wait_for_submissions(cluster).await;
 }

@@ -124,6 +124,7 @@ pub fn run_seed(seed: u64) -> Outcome<Counters> {
         let late_count = injector.collusion.check_late_guarantees(cluster).await;
         let awaits_retention = cluster.rng.random_ratio(1, 4);
         ledger_checks::check_ledger_recovery(cluster, &mut workload, awaits_retention).await;
+        episodes::restart_under_load(cluster, &mut workload).await;
         cluster.list_hosts().for_each(|host| cluster.cut_power(host));
         let mut counters = workload.counters;
         counters.insert("replaced validators", replacement_count as u64);

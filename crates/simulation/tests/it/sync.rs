@@ -1,5 +1,7 @@
 //! Catching up: missed shards, old and empty disks, restarts and new validators.
 
+mod restarts;
+
 use std::{
     sync::{
         Arc,

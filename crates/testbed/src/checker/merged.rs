@@ -149,6 +149,7 @@ fn merge_summaries(mut total: Summary, other: Summary) -> Summary {
     total.guarantees.extend(other.guarantees);
     total.signatures.extend(other.signatures);
     total.blocks.extend(other.blocks);
+    total.restarts.extend(other.restarts);
     total.timelines.extend(other.timelines);
     total.injections.extend(other.injections);
     total.samples.extend(other.samples);

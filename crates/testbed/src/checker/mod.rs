@@ -12,6 +12,7 @@ mod ledger;
 mod local;
 mod merged;
 mod packages;
+mod restarts;
 mod tally;
 #[cfg(test)]
 mod tests;
@@ -24,6 +25,7 @@ pub use ledger::{
 };
 pub use local::check_host;
 pub use merged::MergedRun;
+pub use restarts::{Restart, check_restarts};
 use serde::Serialize;
 pub use tally::{Tally, Violation};
 pub use validators::ValidatorHistory;

@@ -1,6 +1,6 @@
 //! The merged checks, on summaries made by hand.
 
-use super::{BlockObservation, MergedRun, packages::check_rejection};
+use super::{BlockObservation, MergedRun, Restart, packages::check_rejection};
 use crate::{
     faults::Injection,
     report::{LatencyPlot, PhaseTables, Report},
@@ -312,4 +312,24 @@ fn ledger_must_have_one_block_per_height_and_certify_each_receipt() {
     assert!(evaluate_check(&summaries, "invariant 7").0);
     summaries[1].blocks.push(create_block([2; 32]));
     assert!(!evaluate_check(&summaries, "invariant 7").0);
+}
+
+#[test]
+fn restarted_validator_must_sign_and_assure_unless_another_fault_prevents_it() {
+    let evaluate_restart = |synced_slot, assured_slot, paused: &[u16]| {
+        let mut summaries = create_summaries("slots = [0, 10]\navailable_min = 1");
+        let create_pause = |&index| create_injection(index, FaultKind::Pause, [2.0, 3.0]);
+        summaries[1].injections.extend(paused.iter().map(create_pause));
+        let restart = Restart { validator: 5, quorum_slot: Some(1.0), synced_slot, assured_slot };
+        summaries[1].restarts.push(restart);
+        let checks = Report::new(summaries.into()).unwrap().checks;
+        checks.iter().find(|check| check.name.starts_with("restarted")).map(|check| check.is_passed)
+    };
+    // The first package after slot 3 has its receipt in slot 3.8.
+    assert_eq!(evaluate_restart(Some(3.0), Some(5.7), &[]), Some(true));
+    assert_eq!(evaluate_restart(Some(3.1), Some(5.7), &[]), Some(false));
+    assert_eq!(evaluate_restart(Some(3.0), Some(5.9), &[]), Some(false));
+    assert_eq!(evaluate_restart(None, None, &[0]), Some(false));
+    assert_eq!(evaluate_restart(None, None, &[5]), None);
+    assert_eq!(evaluate_restart(None, None, &[0, 1]), None);
 }

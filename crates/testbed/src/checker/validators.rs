@@ -6,7 +6,10 @@ use anyhow::Context;
 use coreguard_protocol::ReportGuarantee;
 use rayon::prelude::*;
 
-use super::ledger::{BlockObservation, BlockObservations};
+use super::{
+    Restart,
+    ledger::{BlockObservation, BlockObservations},
+};
 use crate::{
     cluster::Layout,
     faults::NodeId,
@@ -26,6 +29,7 @@ pub struct ValidatorHistory {
     pub slot_usage: SlotUsage,
     pub settings: BTreeSet<String>,
     pub blocks: BlockObservations,
+    pub restarts: Vec<Restart>,
 }
 
 impl ValidatorHistory {
@@ -41,6 +45,7 @@ impl ValidatorHistory {
             add_slot_usage(&mut total.slot_usage, other.slot_usage);
             total.settings.extend(other.settings);
             total.blocks.extend(other.blocks.into_blocks());
+            total.restarts.extend(other.restarts);
             Ok(total)
         })
     }
@@ -49,10 +54,17 @@ impl ValidatorHistory {
         let validator = layout.nodes[node].index;
         let (mut history, mut counters) = (Self::default(), Vec::new());
         let (mut refines, mut seen_jobs) = (HashMap::<_, VecDeque<_>>::new(), HashSet::new());
+        let mut has_started = false;
         for ValidatorRecord { time, event } in open_history(layout, node)? {
             let run_slot = layout.timebase.get_run_slot(time);
+            if let Some(restart) = history.restarts.last_mut() {
+                restart.add_event(&event, run_slot);
+            }
             match event {
                 ValidatorEvent::Started => {
+                    if std::mem::replace(&mut has_started, true) {
+                        history.restarts.push(Restart { validator, ..Restart::default() });
+                    }
                     add_counters(&mut history.counters, counters.drain(..));
                     refines.clear();
                 }

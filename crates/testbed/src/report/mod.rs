@@ -15,7 +15,9 @@ use serde::Serialize;
 use self::tail::CriticalPaths;
 pub use self::{phases::PhaseTables, plot::LatencyPlot, slots::SlotTable, tail::PathBreakdown};
 use crate::{
-    checker::{Check, MergedRun, check_expectations, check_invariants, get_percentile},
+    checker::{
+        Check, MergedRun, check_expectations, check_invariants, check_restarts, get_percentile,
+    },
     scenario::{Expectation, Overrides, SlotRange},
     summary::{HostDescription, PackageOutcome, Summary, Timeline},
     tickets::SlotRate,
@@ -163,6 +165,7 @@ impl Report {
         let (scenario, records) = (&run.scenario, &run.records);
         let mut checks = check_invariants(&run);
         if !records.run.overrides.invariants_only {
+            checks.extend(check_restarts(&run));
             checks.extend(check_expectations(&run));
         }
         let paths = CriticalPaths::new(&run);

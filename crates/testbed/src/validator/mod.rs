@@ -59,7 +59,7 @@ use crate::{
     usage::Usage,
 };
 
-/// The node has no event for readiness. Polling ends before slot 0.
+/// The node has no event for readiness. Polling ends once it is ready.
 const READINESS_INTERVAL: Duration = Duration::from_millis(200);
 
 /// The arguments of the `validator` subcommand.
@@ -108,6 +108,7 @@ async fn host_node(config: ValidatorConfig) -> anyhow::Result<()> {
     let mut termination = signal(SignalKind::terminate())?;
     let network = Network::from_json(&fs::read_to_string(&config.network_path)?)?;
     let peer_count = usize::from(network.parameters().validator_count) - 1;
+    let quorum = network.parameters().quorum();
     let meter = Arc::new(Meter::new());
     let (environment, recorder) = build_environment(&config, &network, &meter)?;
     recorder.append(ValidatorEvent::Started);
@@ -128,6 +129,12 @@ async fn host_node(config: ValidatorConfig) -> anyhow::Result<()> {
             sleep(READINESS_INTERVAL).await;
         }
     };
+    let record_sync = async {
+        wait_until(|| node.count_connections().live_count >= quorum).await;
+        recorder.append(ValidatorEvent::QuorumConnected);
+        wait_until(|| !node.get_status().is_syncing).await;
+        recorder.append(ValidatorEvent::Synced);
+    };
     let events = node.subscribe();
     let record_ticket = |event| recorder.append(ValidatorEvent::Ticket(event));
     let submit_tickets =
@@ -138,7 +145,7 @@ async fn host_node(config: ValidatorConfig) -> anyhow::Result<()> {
         biased;
         _ = termination.recv() => {}
         failure = node.wait_for_failure() => return Err(failure.into()),
-        _ = async { tokio::join!(report_readiness, record_node_events, record_usage, submit_tickets) } => {}
+        _ = async { tokio::join!(report_readiness, record_sync, record_node_events, record_usage, submit_tickets) } => {}
     }
     // A guarantor that still pushes shards to a dead validator has not reported its timeline.
     for timeline in node.list_timelines() {
@@ -146,6 +153,12 @@ async fn host_node(config: ValidatorConfig) -> anyhow::Result<()> {
     }
     recorder.append(ValidatorEvent::Counters(list_counters(&node)));
     Ok(())
+}
+
+async fn wait_until(condition: impl Fn() -> bool) {
+    while !condition() {
+        sleep(READINESS_INTERVAL).await;
+    }
 }
 
 fn build_environment(

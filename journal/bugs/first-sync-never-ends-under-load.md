@@ -1,0 +1,21 @@
+# Restarted validators do not finish their first sync under load
+
+The project's own runs of `repair-full-count` and `long-outage` on 32 machines showed it. Twenty slots after 340 validators had returned, 57 had signed anything. No invariant noticed.
+
+**Cause.** `compare_listings` doubled its listers at every interval, without a limit. Each copied the same absent guarantees, because the lock between them timed out after a second of *local* waiting. All of them waited in the one queue of `pace_background`, so each further lister slowed the others. The comparison of open slots had the same doubling, and no lock at all.
+
+**Fix.**
+
+- The first comparison does not yield to load. Being ready permits no seal or denial, so nothing final depends on it.
+- Both comparisons share `custody/listings.rs`. One lister copies a batch at a time, and gives up its turn only if its *peer* is slow. What it has supplied is not requested again, even if ingest refuses it.
+- `Fanout::limit_width` ends the doubling: at 24 listers of recent slots, 96 of open slots, and 16 sources of one batch. Faulty listers can stay open, so each limit is well above the number that precedes enough correct ones.
+
+**Other uses.** The three users of `widen_every` in `crates/recovery` have no local queue and few candidates: the senders of one page, the guarantees of one key, and the epochs of one handover. The other callers of `pace_background` take their turns from loops that do not widen.
+
+**Tests.** `sync/restarts.rs` in the simulation. Without the fix, the comparison of open slots requested 1,500 guarantees for 300 packages. The random simulation now ends with a restart of up to a third on stalled machines, and the testbed checks every restart for the two slots.
+
+A first version of the test passed without the fix: the validator had finished before its load monitor took a sample. In a large network, connecting takes long enough for that. The tests now cut the validator off for its first seconds.
+
+**Cost.** A busy validator verifies the guarantees of up to two slots at once when it starts. A sync in which most peers are silent is slower, since at most 24 listers time out together.
+
+**Not done.** Guarantors still repeat a push that was refused as `Syncing`. A validator gives that reason also when it has *not* stored the shard, because its clock is unconfirmed, so omitting the retry would turn pushes into repairs. It needs a separate reason, and matters less now that the sync is short. The pace of redials is unchanged.
