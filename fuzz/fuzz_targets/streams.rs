@@ -150,6 +150,7 @@ fn build_seeds() -> Vec<Vec<u8>> {
         (&[kind::COPY_SHARDS, kind::CHECK_SHARDS], &[&position.encode()]),
         (&[kind::FINISH_HANDOVER], &[&([0_u8; 32], 0_u32).encode()]),
         (&[kind::GET_FORMER_HOLDERS], &[]),
+        (&[kind::OFFER_RECEIPT], &[&(guarantee.guarantee(), 0_u32, Vec::<u8>::new()).encode()]),
         (&[kind::CONFIRM_HOLDINGS], &[&(position, position, vec![core], [0_u8; 32]).encode()]),
         (&[kind::SURVEY_KEY], &[&(GuaranteeKey::Package(package.hash()), position).encode()]),
         (&[kind::CHECK_REPEATED_HASHES], &[&(0_u32, package.hash()).encode()]),

@@ -127,7 +127,8 @@ impl Publisher {
         let id = work.sign(self.client.network(), 0, 0, &self.key).hash();
         let receipt = self.submit_work(id, &work, update_queue).await?;
         let (guarantee, parameters) = (receipt.guarantee(), self.client.parameters());
-        let (event_index, event) = self.wait_for_certification(guarantee.into()).await?;
+        let wait = self.wait_for_certification(guarantee.into());
+        let (event_index, event) = self.client.offer_receipt_during(&receipt, wait).await?;
         if let Some(l1_clock) = &self.l1_clock {
             check_network_time(Duration::from_millis(event.time_ms), l1_clock.now())?;
         }

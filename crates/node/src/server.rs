@@ -225,6 +225,7 @@ impl Server {
             RepairShards: Validators => repair.serve_request,
             CheckShards: Anyone => reads.serve_shard_check,
             ConfirmHoldings: Anyone => reads.serve_holdings_check,
+            OfferReceipt: Anyone => reads.serve_receipt_offer,
             ConfirmHandover: Anyone => reads.serve_handover_check,
             GetBundleShard: Anyone => reads.serve_bundle_shard,
             GetSegmentShards: Anyone => reads.serve_segment_shards,

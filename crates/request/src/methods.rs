@@ -6,9 +6,9 @@
 use std::collections::BTreeSet;
 
 use coreguard_protocol::{
-    AddressAnnouncement, Assurance, CoreIndex, EpochIndex, ErasureRoot, Hash, MAX_ANNOUNCEMENT_LEN,
-    MAX_PACKAGE_LEN, Public, ReportGuarantee, SegmentId, SegmentTreeRoot, Signature, Slot,
-    ValIndex, WorkPackageHash, WorkReport, WorkReportHash, messages::*,
+    AddressAnnouncement, Assurance, Certificate, CoreIndex, EpochIndex, ErasureRoot, Hash,
+    MAX_ANNOUNCEMENT_LEN, MAX_PACKAGE_LEN, Public, ReportGuarantee, SegmentId, SegmentTreeRoot,
+    Signature, Slot, ValIndex, WorkPackageHash, WorkReport, WorkReportHash, messages::*,
 };
 
 use crate::format::{Encoded, Format, Raw, Sequence};
@@ -80,6 +80,8 @@ define_methods! {
         Encoded<RepairRequest, MAX_REPAIR_REQUEST_LEN> => Encoded<RepairReply, MAX_DATA_LEN>;
     CheckShards = CHECK_SHARDS: Positions => Encoded<Vec<bool>, MAX_POSITIONS_LEN>;
     ConfirmHoldings = CONFIRM_HOLDINGS: Small<HoldingsRequest> => Small<bool>;
+    OfferReceipt = OFFER_RECEIPT:
+        Encoded<(ReportGuarantee, Certificate), { MAX_GUARANTEE_LEN + MAX_CERTIFICATE_LEN }> => Small<bool>;
     GetBundleShard = GET_BUNDLE_SHARD: Small<ShardRequest> => (Data, Justification);
     GetSegmentShards = GET_SEGMENT_SHARDS: ReadRequests<SegmentShardsRequest> => Data;
     /// The first reply has the segment shards, and each further one the justification of one.

@@ -37,9 +37,11 @@ pub async fn run(Args { network, receipt: path, output, evm, archive }: Args) ->
             let receipt = (client.verify_receipt(receipt).await)
                 .with_context(|| format!("cannot verify {}", path.display()))?;
             let (proof, contents) = if evm {
-                client.wait_for_evm_proof(receipt.guarantee().into()).await?
+                let wait = client.wait_for_evm_proof(receipt.guarantee().into());
+                client.offer_receipt_during(&receipt, wait).await?
             } else {
-                let proof = client.wait_for_finality_proof(receipt.guarantee()).await?;
+                let wait = client.wait_for_finality_proof(receipt.guarantee());
+                let proof = client.offer_receipt_during(&receipt, wait).await?;
                 let contents = proof.to_bytes();
                 (proof, contents)
             };

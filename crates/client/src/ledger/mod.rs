@@ -8,6 +8,7 @@
 //! | `scan` | Reads the events of anchor slots page by page, and resumes in a backlog |
 //! | `certification` | The wait for one entry's certification |
 //! | `follower`, `merge`, `cursor` | The final order |
+//! | `offers` | Shows a receipt to the validators that lack its report |
 //! | `proof` | Finality proofs |
 //! | `evm` | Heads, voters and proofs for a contract |
 //! | `archival` | The proofs that an archive keeps |
@@ -20,6 +21,7 @@ mod evm;
 mod follower;
 mod head;
 mod merge;
+mod offers;
 mod proof;
 mod request;
 mod scan;

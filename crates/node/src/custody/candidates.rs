@@ -2,7 +2,8 @@
 //!
 //! A *candidate* is an absent report that may have a receipt: a pending entry of a closed slot, or a
 //! report that a peer lists in an open one. A past group can sign at any time, so it is stored only
-//! if more than a third hold it, of which one is correct, and only within its group's quota. A pending
+//! if more than a third hold it, of which one is correct, and only within its group's quota. A
+//! client's receipt lifts the quota: a third are correct and have assured it within theirs. A pending
 //! report stays a candidate while it is stored but unclaimed.
 
 use std::{
@@ -48,6 +49,7 @@ struct Table {
     overflow_start: Option<Slot>,
 }
 
+#[derive(Default)]
 struct Candidate {
     /// The event that has left it pending, unless a listing has shown it.
     event_index: Option<u64>,
@@ -57,6 +59,8 @@ struct Candidate {
     is_over_quota: bool,
     /// Whether its slot is complete without it, because two thirds deny it or the quota refuses it.
     is_dispensable: bool,
+    /// Whether a client has shown its receipt.
+    has_receipt: bool,
 }
 
 fn list_keys(entry: &Entry) -> [GuaranteeKey; 3] {
@@ -71,6 +75,22 @@ impl Candidates {
     /// Returns whether a candidate has `key`, which then must not be called unknown.
     pub fn has_key(&self, key: GuaranteeKey) -> bool {
         self.0.lock().key_counts.contains_key(&key)
+    }
+
+    /// Exempts `entry`, whose receipt is verified, from its group's quota. Returns whether it is a candidate.
+    pub fn record_receipt(&self, entry: &Entry) -> bool {
+        let mut table = self.0.lock();
+        let Some(candidate) = table.entries.get_mut(entry) else { return false };
+        // Only the first offer makes it due, because each poll costs a request to most validators.
+        if !candidate.has_receipt {
+            let event_index = candidate.event_index;
+            *candidate = Candidate { event_index, has_receipt: true, ..Candidate::default() };
+        }
+        true
+    }
+
+    fn has_receipt(&self, entry: &Entry) -> bool {
+        self.0.lock().entries.get(entry).is_some_and(|candidate| candidate.has_receipt)
     }
 
     /// Returns whether `position` is a candidate that the quota has not refused, or may be one that did
@@ -101,10 +121,7 @@ impl Candidates {
         if let Some(candidate) = entries.get_mut(&entry) {
             candidate.event_index = event_index.or(candidate.event_index);
         } else if entries.len() < MAX_CANDIDATE_COUNT {
-            entries.insert(
-                entry,
-                Candidate { event_index, retry: None, is_over_quota: false, is_dispensable: false },
-            );
+            entries.insert(entry, Candidate { event_index, ..Candidate::default() });
             list_keys(&entry).into_iter().for_each(|key| *key_counts.entry(key).or_default() += 1);
         } else {
             *overflow_start = overflow_start.iter().copied().chain([entry.anchor_slot]).min();
@@ -359,7 +376,7 @@ impl Synchronizer {
         answers
     }
 
-    /// Keeps the `guarantees` that their group's quota allows, and marks those that an earlier release
+    /// Keeps the `guarantees` that their group's quota or a receipt allows, and marks those that an earlier release
     /// may have called expired. `inherited` has [`Tally::has_own_quota`] of those that a predecessor holds.
     async fn select_storable(
         &self,
@@ -367,6 +384,7 @@ impl Synchronizer {
         inherited: BTreeMap<ListPosition, bool>,
     ) -> Result<Vec<VerifiedGuarantee>, RequestError> {
         let (catalog, chain) = (self.custody.catalog.clone(), self.chain.clone());
+        let custody = self.custody.clone();
         guarantees.sort_by_key(|guarantee| !inherited.contains_key(&guarantee.into()));
         run_blocking(Pool::Background, move || {
             let (parameters, mut costs) = (chain.parameters(), BTreeMap::new());
@@ -382,7 +400,8 @@ impl Synchronizer {
                 };
                 let total_cost =
                     stored_cost + guarantee.get_cost(&*chain).ok_or(Reason::UnknownEpoch)?;
-                let is_storable = total_cost <= get_group_quota(&rotation) * quota_count;
+                let is_storable = total_cost <= get_group_quota(&rotation) * quota_count
+                    || custody.candidates.has_receipt(&Entry::from(&guarantee));
                 costs.insert(
                     (rotation.start, core),
                     if is_storable { total_cost } else { stored_cost },

@@ -149,3 +149,6 @@ pub const CHECK_REPEATED_HASHES: u8 = 219;
 /// `-> Segments-Root`, `<- Option<Anchor Slot>`: that of the newest report with this root whose shard
 /// the acceptor has deleted.
 pub const FIND_DELETED_EXPORTER: u8 = 218;
+/// `-> Guarantee ++ Certificate`, `<- Bool`: whether the acceptor lacks that report, and now repairs it
+/// even beyond its group's quota.
+pub const OFFER_RECEIPT: u8 = 228;

@@ -17,6 +17,9 @@ pub const MAX_LIST_RESPONSE_LEN: usize = MAX_LISTED_GUARANTEES * 40;
 /// A bound on an encoded set of validator indices.
 pub const MAX_INDEX_SET_LEN: usize = 2 + 2 * crate::parameters::MAX_VALIDATOR_COUNT as usize;
 
+/// A bound on an encoded certificate.
+pub const MAX_CERTIFICATE_LEN: usize = 8 + 66 * crate::parameters::MAX_VALIDATOR_COUNT as usize;
+
 /// A bound on an encoded `RecordList` on the wire.
 pub const MAX_RECORD_LIST_LEN: usize = 8 << 20;
 

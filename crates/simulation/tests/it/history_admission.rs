@@ -14,7 +14,7 @@ use std::{
 use coreguard_client::Source;
 use coreguard_ledger::Event;
 use coreguard_protocol::{
-    Slot, VerifiedGuarantee, codec,
+    Assurance, Certificate, ChainView, Reason, Slot, VerifiedGuarantee, VerifiedReceipt, codec,
     messages::{GuaranteeKey, GuaranteeLookup, ListResponse, kind},
 };
 use coreguard_simulation::{
@@ -22,6 +22,7 @@ use coreguard_simulation::{
 };
 use coreguard_store::FileSystem;
 use futures::future::join_all;
+use tokio::time::timeout;
 
 use crate::{faulty_third::push_shard, support::*, sync::look_up};
 
@@ -320,6 +321,58 @@ fn report_beyond_the_quota_that_may_have_a_receipt_is_not_called_unknown() {
             cluster.restart([4]).await;
             cluster.wait_slots(2).await;
         }
+    });
+}
+
+/// A pair fills its quota on two validators, and gives a package its receipt without them. It then stops.
+#[test]
+fn receipt_lifts_the_quota_so_that_its_package_is_certified() {
+    run(async |cluster| {
+        let (template, pair, slot) =
+            (prepare_small(cluster, 0), cluster.get_pair(0), cluster.get_slot());
+        // Unlike the other kinds of forgery, its shards can be rebuilt.
+        let forge = |_| cluster.forge(&template, RepeatedKey::ErasureRoot, pair, slot);
+        let forgeries = Vec::from_iter((0..=QUOTA).map(forge));
+        let (forgery, fillers) = forgeries.split_first().unwrap();
+        let peers = pair.map(|host| FaultyPeer::start(cluster, host));
+        let hosts = cluster.list_running_hosts();
+        let (full_hosts, holders) = hosts.split_at(2);
+        for &host in full_hosts {
+            join_all(fillers.iter().map(|filler| push_shard(cluster, &peers[0], host, filler)))
+                .await;
+        }
+        let guarantee = &forgery.guarantee;
+        let mut assurances = Vec::from_iter(pair.map(|host| {
+            let key = cluster.get_host(host).get_key();
+            Assurance::sign(cluster.schedule.network(), guarantee, host, &key)
+        }));
+        for &host in holders {
+            let reply = peers[0].push_shard(host, forgery).await.unwrap();
+            assurances.push(codec::decode(&reply).unwrap());
+        }
+        assurances.sort_by_key(|assurance| assurance.validator);
+        drop(peers);
+        cluster.wait_slots(30).await;
+
+        let (client, epoch) = (cluster.create_client(), cluster.parameters().get_epoch_index(slot));
+        let certificate = Certificate { epoch, assurances };
+        let (mut short, mut altered) = (certificate.clone(), certificate.clone());
+        short.assurances.pop();
+        altered.assurances[0].signature = altered.assurances[1].signature;
+        for invalid in [short, altered] {
+            let offer = codec::encode(&(guarantee.guarantee().clone(), invalid));
+            let messages: [&[u8]; 1] = [&offer];
+            let reply = exchange(client.endpoint(), full_hosts[0], kind::OFFER_RECEIPT, &messages);
+            expect_refusal(Reason::Malformed, reply).await;
+        }
+        // Leaders list a pending report again every 16 blocks.
+        let max_wait = cluster.parameters().slot_duration() * 30;
+        let wait_for_proof = || timeout(max_wait, client.wait_for_finality_proof(guarantee));
+        assert!(wait_for_proof().await.is_err(), "five holders alone must not lift the quota");
+
+        let receipt =
+            VerifiedReceipt::new(&cluster.schedule, guarantee.clone(), certificate).unwrap();
+        client.offer_receipt_during(&receipt, wait_for_proof()).await.unwrap().unwrap();
     });
 }
 

@@ -85,6 +85,7 @@ impl Target {
             kind::CHECK_REPEATED_HASHES => (position.anchor_slot, package.hash()).encode(),
             kind::FIND_DELETED_EXPORTER => [0_u8; 32].encode(),
             kind::CONFIRM_HOLDINGS => (position, position, vec![core], [0_u8; 32]).encode(),
+            kind::OFFER_RECEIPT => (guarantee.guarantee(), 0_u32, Vec::<u8>::new()).encode(),
             kind::CONFIRM_HANDOVER => (0_u16, vec![position]).encode(),
             kind::FINISH_HANDOVER => ([0_u8; 32], 0_u32).encode(),
             kind::EXCHANGE_ADDRESSES => (None::<()>, Some([0_u8; 32])).encode(),
