@@ -195,20 +195,22 @@ impl CoreHistory<'_> {
             let is_reached = |event: &Event| event.get_slot(self.parameters) >= slot;
             self.find_first(is_reached).map(|index| index.saturating_sub(1))
         };
-        let start = match query.start {
-            RangeStart::Slot(slot) => find_last_before(slot)?,
-            RangeStart::Index(index) if index >= event_count => event_count,
-            RangeStart::Index(index) if self.read_stored(index).is_some() => index,
-            RangeStart::Index(index) => {
-                find_last_before(self.trees.header.retained_start).filter(|&last| last > index)?
+        let prove_from = |start: u64| {
+            let mut end = event_count.min(start + u64::from(query.max_count));
+            if query.end_slot <= self.trees.get_summary(self.core).closed_end {
+                let last = self.bracket_first(|event| event.closed_end >= query.end_slot).end;
+                end = end.min(last.max(start) + 1);
             }
+            self.prove_range(start..end)
         };
-        let mut end = event_count.min(start + u64::from(query.max_count));
-        if query.end_slot <= self.trees.get_summary(self.core).closed_end {
-            let last = self.bracket_first(|event| event.closed_end >= query.end_slot).end;
-            end = end.min(last.max(start) + 1);
-        }
-        let range = self.prove_range(start..end)?;
+        let range = match query.start {
+            RangeStart::Slot(slot) => prove_from(find_last_before(slot)?)?,
+            // An expired event can be stored for longer than the later ones that its proof needs.
+            RangeStart::Index(index) => prove_from(index.min(event_count)).or_else(|| {
+                let last_expired = find_last_before(self.trees.header.retained_start);
+                prove_from(last_expired.filter(|&last| last > index)?)
+            })?,
+        };
         Some(RangeAnswer { summary: self.trees.prove_summary(self.core), range })
     }
 

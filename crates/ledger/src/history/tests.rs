@@ -279,3 +279,20 @@ fn outcome_is_right_or_unknown_and_unknown_only_with_a_reason() {
     // Four outcomes without gaps and with them, and three of those hidden by a gap.
     assert_eq!(seen.len(), 11, "{seen:?}");
 }
+
+#[test]
+fn range_from_a_copy_of_a_former_boundary_starts_at_the_last_expired_event() {
+    let mut fixture = Fixture::new(2, 100);
+    fixture.trees.header.retained_start = 80;
+    let last_expired = fixture.events.iter().rposition(|event| event.height < 80).unwrap() as u64;
+    let copy = fixture.get_history().read_range(4..5).unwrap();
+    fixture.chunks.retain(|chunk| chunk.get_indices().end > 70);
+    fixture.chunks.insert(0, copy);
+    for (index, max_count) in [(3, 1), (4, 1), (4, 100), (5, 1)] {
+        let start = RangeStart::Index(index);
+        let query = RangeQuery { core: CORE, start, end_slot: Slot::MAX, max_count };
+        let answer = fixture.get_history().answer_range(&query).unwrap();
+        let page = answer.verify(&fixture.trees.header, &fixture.parameters, &query).unwrap();
+        assert_eq!(page.range.get_indices().start, last_expired);
+    }
+}
