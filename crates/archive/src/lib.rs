@@ -1,6 +1,7 @@
 //! Directories and S3 buckets as an [`ArchiveStore`]. It is a crate of its own, so that neither the
 //! validator's library nor the client's links an HTTP client. `docs/archive.md` is the manual.
 
+mod connector;
 mod s3;
 
 use std::{

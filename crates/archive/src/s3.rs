@@ -8,7 +8,7 @@ use object_store::{
     prefix::PrefixStore,
 };
 
-use crate::OpenError;
+use crate::{OpenError, connector::Connector};
 
 /// It includes a put's upload. The default of 30 s would fail every large package below 7 Mbit/s.
 const REQUEST_TIMEOUT: &str = "10 min";
@@ -50,6 +50,7 @@ fn configure_client(variables: impl Iterator<Item = (OsString, OsString)>) -> Am
     };
     let mut builder = AmazonS3Builder::new()
         .with_retry(retry)
+        .with_http_connector(Connector)
         .with_config(Key::Client(ClientConfigKey::Timeout), REQUEST_TIMEOUT);
     for (name, value) in variables {
         if let (Some(name), Some(value)) = (name.to_str(), value.to_str())
@@ -72,7 +73,58 @@ fn configure_client(variables: impl Iterator<Item = (OsString, OsString)>) -> Am
 
 #[cfg(test)]
 mod tests {
+    use std::{
+        error::Error,
+        io::{BufRead, BufReader, Write},
+        net::TcpListener,
+        thread,
+    };
+
+    use coreguard_client::ArchiveStore;
+
     use super::*;
+    use crate::Store;
+
+    /// Returns a store whose server answers every request with `status` and `body`.
+    fn start_server(status: u16, body: Vec<u8>) -> Result<Store, Box<dyn Error>> {
+        let listener = TcpListener::bind("127.0.0.1:0")?;
+        let variable =
+            ("AWS_ENDPOINT_URL".into(), format!("http://{}", listener.local_addr()?).into());
+        thread::spawn(move || {
+            for mut stream in listener.incoming().flatten() {
+                BufReader::new(&stream).lines().map_while(Result::ok).find(String::is_empty);
+                let headers = format!("Connection: close\r\nContent-Length: {}", body.len());
+                _ = write!(stream, "HTTP/1.1 {status} Status\r\n{headers}\r\n\r\n");
+                _ = stream.write_all(&body);
+            }
+        });
+        Ok(Store(Box::new(open_bucket("bucket", [variable].into_iter())?)))
+    }
+
+    #[tokio::test]
+    async fn range_is_read_from_a_server_that_sends_the_whole_object() -> Result<(), Box<dyn Error>>
+    {
+        let object = Vec::from_iter((0..1_000_000).map(|index| (index % 251) as u8));
+        let store = start_server(200, object.clone())?;
+        for range in
+            [0..1, 0..2_000_000, 700_000..700_009, 999_999..2_000_000, 1_000_000..1_000_001]
+        {
+            let expected = &object[range.start as usize..object.len().min(range.end as usize)];
+            assert!(store.get_range("a", range).await?.is_some_and(|bytes| bytes == expected));
+        }
+        Ok(())
+    }
+
+    #[tokio::test]
+    async fn long_error_body_is_truncated_and_keeps_its_status() -> Result<(), Box<dyn Error>> {
+        let body = ["NoSuchBucket\n", &"é".repeat(1 << 20)].concat().into_bytes();
+        let result = start_server(400, body.clone())?.get_range("a", 0..1).await;
+        let message = result.err().ok_or("the read has succeeded")?.to_string();
+        assert!(message.len() < 2_000, "the message has {} bytes", message.len());
+        assert!(message.contains("NoSuchBucket") && !message.contains('\n'), "{message}");
+        assert_eq!(start_server(404, body)?.get_range("a", 0..1).await?, None);
+        Ok(())
+    }
 
     fn get_value(variables: &[(&str, &str)], key: Key) -> Option<String> {
         let variables = variables.iter().map(|&(name, value)| (name.into(), value.into()));
