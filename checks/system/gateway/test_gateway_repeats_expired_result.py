@@ -37,7 +37,7 @@ def test_gateway_repeats_expired_result(cluster):
     set_clock_offset(0)
     command = [BINARY, "gateway", "--network", "network.json", "--key", "builder-0.key"]
     cluster.spawn_process(
-        [*command, "--core", "0", "--listen", f"127.0.0.1:{GATEWAY_PORT}"],
+        [*command, "--core", "0", "--no-strict-nodes", "--listen", f"127.0.0.1:{GATEWAY_PORT}"],
         cluster.directory / "gateway.log",
         build_faketime_environment(FAKETIME_TIMESTAMP_FILE=str(cluster.directory / "clock")),
     )

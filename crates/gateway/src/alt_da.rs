@@ -88,7 +88,7 @@ impl Gateway {
             return Ok(response);
         };
         let input = self.get_input(commitment, range.clone().unwrap_or(0..input_len), strict_time);
-        let mut response = build_binary_response(input.await?);
+        let mut response = build_binary_response(Bytes::from_owner(input.await?));
         response.headers_mut().insert(ACCEPT_RANGES, HeaderValue::from_static("bytes"));
         if let Some(Range { start, end }) = range {
             *response.status_mut() = StatusCode::PARTIAL_CONTENT;
@@ -110,8 +110,12 @@ impl Gateway {
                 "with --strict-from, a get needs --l1-rpc-url and an {INCLUSION_PARAMETER} above 0"
             ))
         })?;
-        let time = (l1_chain.fetch_block_time(number).await)
-            .map_err(|error| Failure::from_outage(format_error(&error)))?;
+        let time = (l1_chain.fetch_block_time(number).await).map_err(|error| {
+            Failure::from_external_outage(
+                "cannot read a block from --l1-rpc-url",
+                format_error(&error),
+            )
+        })?;
         let message = format!("the node of --l1-rpc-url has no block {number} yet");
         Ok(self.select_strict_time(time.ok_or_else(|| Failure::from_outage(message))?))
     }

@@ -59,13 +59,13 @@ use self::{
 
 /// A response body that counts towards `--max-gets` until it is sent.
 struct PermittedBody {
-    input: Bytes,
-    _permit: Permit,
+    bytes: Bytes,
+    permit: Permit,
 }
 
 impl AsRef<[u8]> for PermittedBody {
     fn as_ref(&self) -> &[u8] {
-        &self.input
+        &self.bytes
     }
 }
 
@@ -184,12 +184,12 @@ impl Gateway {
         commitment: Commitment,
         range: Range<usize>,
         strict_time: StrictTime,
-    ) -> Result<Bytes, Failure> {
+    ) -> Result<PermittedBody, Failure> {
         let permit = self.gets.acquire_permit(commitment.get_input_len())?;
         let fetch = reader::fetch_input(&self.client, commitment, range, strict_time);
         let input = self.run_with_timeout(fetch).await?;
         self.gets.metrics.input_bytes.inc_by(input.len() as u64);
-        Ok(Bytes::from_owner(PermittedBody { input, _permit: permit }))
+        Ok(PermittedBody { bytes: input, permit })
     }
 
     async fn run_with_timeout<T>(

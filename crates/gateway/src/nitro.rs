@@ -12,8 +12,8 @@ use hyper::{StatusCode, body::Incoming};
 use serde_json::{Map, Value, json};
 
 use crate::{
-    Failure, Gateway, commitment::PREFIX, failure::INVALID_STATUS, operation::Permit,
-    reader::parse_commitment,
+    Failure, Gateway, PermittedBody, commitment::PREFIX, failure::INVALID_STATUS,
+    operation::Permit, reader::parse_commitment,
 };
 
 /// Five big-endian integers precede the certificate in a sequencer message.
@@ -22,6 +22,8 @@ const HEADER_LEN: usize = 40;
 const PREIMAGE_TYPE: &str = "3";
 /// What a request may have besides its hexadecimal message.
 const MAX_ENVELOPE_LEN: usize = 4_096;
+/// Every reply repeats the ID, also one that counts towards no limit.
+const MAX_ID_LEN: usize = 256;
 
 // Nitro searches an error's message for these.
 const INVALID_CERTIFICATE: &str = "certificate validation failed";
@@ -36,6 +38,8 @@ const SERVER_ERROR: i32 = -32_000;
 
 /// A code and a message.
 type RpcError = (i32, String);
+/// A result, and the permit that its reply keeps until it is sent.
+type RpcResult = (Value, Option<Permit>);
 
 /// Which fields a recovery returns.
 #[derive(Clone, Copy)]
@@ -55,6 +59,9 @@ enum Call {
 /// Returns the request's ID, and its call.
 fn parse_request(body: &[u8]) -> (Value, Result<Call, RpcError>) {
     match serde_json::from_slice::<Value>(body) {
+        Ok(request) if request["id"].to_string().len() > MAX_ID_LEN => {
+            (Value::Null, Err((INVALID_REQUEST, format!("the id exceeds {MAX_ID_LEN} bytes"))))
+        }
         Ok(request) => (request["id"].clone(), parse_call(&request)),
         Err(error) => (Value::Null, Err((PARSE_ERROR, format!("the body is not JSON: {error}")))),
     }
@@ -88,7 +95,12 @@ fn parse_call(request: &Value) -> Result<Call, RpcError> {
 }
 
 /// Prefixes the text that Nitro matches for the status of `failure`, if `texts` has one.
-fn convert_failure(failure: Failure, texts: &[(StatusCode, &str)]) -> RpcError {
+fn convert_failure(mut failure: Failure, texts: &[(StatusCode, &str)]) -> RpcError {
+    // A transport's error can quote the reason with which a validator has closed its connection.
+    let has_text = |text: &&str| failure.message.contains(text);
+    if [INVALID_CERTIFICATE, FALLBACK_REQUESTED, MESSAGE_TOO_LARGE].iter().any(has_text) {
+        failure.message = format!("the request has failed with status {}", failure.status);
+    }
     match texts.iter().find(|(status, _)| *status == failure.status) {
         Some((_, text)) => (SERVER_ERROR, format!("{text}: {}", failure.message)),
         None => (SERVER_ERROR, failure.message),
@@ -115,15 +127,19 @@ impl Gateway {
             Err(failure) => (Value::Null, Err(convert_store_failure(failure))),
         };
         let encode_reply = move || {
-            let mut reply = json!({"jsonrpc": "2.0", "id": id});
+            let (mut reply, mut permit) = (json!({"jsonrpc": "2.0", "id": id}), None);
             match result {
-                Ok(result) => reply["result"] = result,
+                Ok(result) => (reply["result"], permit) = result,
                 Err((code, message)) => reply["error"] = json!({"code": code, "message": message}),
             }
-            reply.to_string()
+            let bytes = Bytes::from(reply.to_string());
+            match permit {
+                Some(permit) => Bytes::from_owner(PermittedBody { bytes, permit }),
+                None => bytes,
+            }
         };
         let body = run_blocking(Pool::Short, encode_reply).await;
-        build_response(StatusCode::OK, "application/json", body.into())
+        build_response(StatusCode::OK, "application/json", body)
     }
 
     async fn run_call(
@@ -131,22 +147,22 @@ impl Gateway {
         call: Call,
         permit: Permit,
         start_time: Instant,
-    ) -> Result<Value, RpcError> {
+    ) -> Result<RpcResult, RpcError> {
         match call {
             Call::GetSupportedHeaderBytes => {
-                Ok(json!({"headerBytes": format!("0x{:02x}", PREFIX[0])}))
+                Ok((json!({"headerBytes": format!("0x{:02x}", PREFIX[0])}), None))
             }
             // After `MESSAGE_TOO_LARGE`, Nitro asks again and rebuilds its batch at once.
             Call::GetMaxMessageSize => {
                 let batcher = self.get_batcher().map_err(convert_store_failure)?;
-                Ok(json!({"maxSize": batcher.publisher.fetch_limits().await.max_input_len}))
+                Ok((json!({"maxSize": batcher.publisher.fetch_limits().await.max_input_len}), None))
             }
             Call::Store(message) => {
                 let result =
                     async { self.put_input(self.get_batcher()?, message, permit).await }.await;
                 self.puts.record_result(start_time, &result);
                 let certificate = hex::encode(result.map_err(convert_store_failure)?);
-                Ok(json!({"serialized-da-cert": format!("0x{certificate}")}))
+                Ok((json!({"serialized-da-cert": format!("0x{certificate}")}), None))
             }
             Call::Recover(message, fields) => {
                 drop(permit);
@@ -159,7 +175,7 @@ impl Gateway {
         }
     }
 
-    async fn recover_batch(&self, message: Bytes, fields: Fields) -> Result<Value, Failure> {
+    async fn recover_batch(&self, message: Bytes, fields: Fields) -> Result<RpcResult, Failure> {
         if message.len() <= HEADER_LEN {
             return Err(Failure::from_bad_request("the sequencer message has no certificate"));
         }
@@ -168,7 +184,7 @@ impl Gateway {
         let (certificate, strict_time) =
             (message.slice(HEADER_LEN..), self.select_strict_time(max_time));
         let commitment = parse_commitment(&self.client, &certificate, strict_time)?;
-        let payload =
+        let PermittedBody { bytes: payload, permit } =
             self.get_input(commitment, 0..commitment.get_input_len(), strict_time).await?;
         let encode_result = move || {
             let (payload, mut result) = (BASE64_STANDARD.encode(payload), Map::new());
@@ -179,8 +195,22 @@ impl Gateway {
             if fields.has_payload {
                 result.insert("Payload".into(), payload.into());
             }
-            result.into()
+            (result.into(), Some(permit))
         };
         Ok(run_blocking(Pool::Short, encode_result).await)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_status_selects_a_text_that_nitro_matches() {
+        for text in [INVALID_CERTIFICATE, FALLBACK_REQUESTED, MESSAGE_TOO_LARGE] {
+            let failure = Failure::from_outage(format_args!("closed by peer: {text}"));
+            let (_, message) = convert_failure(failure, &[(INVALID_STATUS, INVALID_CERTIFICATE)]);
+            assert!(!message.contains(text), "{message}");
+        }
     }
 }

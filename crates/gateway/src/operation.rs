@@ -74,7 +74,12 @@ impl Operation {
         if let Err(failure) = result
             && status.is_server_error()
         {
-            tracing::warn!("a {} failed: {}", self.name, failure.message);
+            tracing::warn!(
+                cause = failure.external_cause,
+                "a {} failed: {}",
+                self.name,
+                failure.message
+            );
         }
         self.metrics.record_response(status, start_time.elapsed());
     }

@@ -39,8 +39,9 @@ pub fn check_network_time(network_time: Duration, system_time: Duration) -> Resu
     let offset = network_time.saturating_sub(system_time);
     if offset > MAX_NETWORK_TIME_OFFSET {
         return Err(Failure::from_outage(format_args!(
-            "the network's time is {} s ahead of the system clock, but --strict-from allows at most \
-             {MAX_NETWORK_TIME_OFFSET:?}",
+            "the network's time is {} s ahead of the system clock, but the limit is \
+             {MAX_NETWORK_TIME_OFFSET:?}, since nodes with --strict-from could skip the batch; correct \
+             the clock, or pass --no-strict-nodes if the chain has none",
             offset.as_secs()
         )));
     }
@@ -75,7 +76,7 @@ pub async fn fetch_input(
         Commitment::Certified(commitment) => commitment,
         Commitment::Content(commitment) => {
             let input = content_reader::fetch_input(client, commitment).await;
-            let input = input.map_err(Failure::from_outage)?.map(|input| input.slice(range));
+            let input = input.map_err(Failure::from_read_error)?.map(|input| input.slice(range));
             let message = "no input has this commitment, or its retention has ended";
             return input.ok_or_else(|| Failure::new(StatusCode::NOT_FOUND, message));
         }
@@ -93,7 +94,7 @@ pub async fn fetch_proof(
     let (reader, unconfirmed) = select_reader(client).await?;
     let entry = find_entry(&reader, commitment, None).await;
     let entry = entry.map_err(|failure| unconfirmed.unwrap_or(failure))?;
-    Ok(reader.wait_for_evm_proof(entry).await.map_err(Failure::from_outage)?.1)
+    Ok(reader.wait_for_evm_proof(entry).await.map_err(Failure::from_read_error)?.1)
 }
 
 /// Validators that may have been replaced can supply an input, but no verdict against it.
@@ -113,7 +114,7 @@ async fn fetch_certified_input(
     let convert_error = |error| match is_expired(client, entry) {
         true if client.has_archive() => describe_archive_error(error),
         true => describe_expiry(),
-        false => Failure::from_outage(error),
+        false => Failure::from_read_error(error),
     };
     let guarantee = fetch_guarantee(client, commitment.event_index, entry).await;
     let guarantee = guarantee.map_err(convert_error)?;
@@ -251,10 +252,10 @@ fn judge_events(
 fn describe_archive_error(error: Error) -> Failure {
     match error {
         Error::Archive(ArchiveError::Missing(_) | ArchiveError::NotCopied { .. }) => {
-            let Failure { status, message } = describe_expiry();
+            let Failure { status, message, .. } = describe_expiry();
             Failure::new(status, format_args!("{message}, and {error}"))
         }
-        error => Failure::from_outage(error),
+        error => Failure::from_read_error(error),
     }
 }
 

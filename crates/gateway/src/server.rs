@@ -29,6 +29,8 @@ pub struct GatewayConfig {
     pub timeout: Duration,
     /// The L1 time, since the Unix epoch, from which the strict rules of `docs/gateway.md` apply.
     pub strict_start: Option<Duration>,
+    /// Whether a put succeeds although nodes with the strict rules could skip its commitment.
+    pub skips_time_check: bool,
     /// The L1 that gives the time of a get's inclusion block.
     pub l1_chain: Option<Chain>,
 }
@@ -39,13 +41,23 @@ pub async fn serve_gateway(
     config: GatewayConfig,
     listener: TcpListener,
 ) -> Infallible {
-    let GatewayConfig { key, cores, max_puts, max_gets, timeout, strict_start, l1_chain } = config;
+    let GatewayConfig {
+        key,
+        cores,
+        max_puts,
+        max_gets,
+        timeout,
+        strict_start,
+        skips_time_check,
+        l1_chain,
+    } = config;
     let readiness = Arc::new(Readiness::new(client.clone()));
     let publisher = key.map(|key| {
         let publisher = Publisher::new(client.clone(), key, cores, timeout);
-        Arc::new(match strict_start {
-            Some(_) => publisher.with_l1_clock(SystemClock),
-            None => publisher,
+        // The chain's nodes may have the strict rules although this gateway has no `strict_start`.
+        Arc::new(match skips_time_check {
+            false => publisher.with_l1_clock(SystemClock),
+            true => publisher,
         })
     });
     let max_large_puts = max_puts.unwrap_or(DEFAULT_MAX_LARGE_PUTS);

@@ -52,6 +52,9 @@ pub struct Args {
     /// The L1 time from which no commitment can stall a node. All gateways of a chain need the same value
     #[arg(long, value_name = "UNIX_SECONDS")]
     strict_from: Option<u64>,
+    /// No node of the chain has --strict-from, so puts succeed even if the network's time is ahead of this clock
+    #[arg(long, requires = "key", conflicts_with = "strict_from")]
+    no_strict_nodes: bool,
     /// The L1 node that gives the time of a get's l1_inclusion_block_number
     #[arg(long, value_name = "URL", requires = "strict_from")]
     l1_rpc_url: Option<String>,
@@ -83,6 +86,7 @@ async fn run_gateway(args: &Args, client: &Client) -> Result<()> {
         max_gets: args.max_gets.get().into(),
         timeout: Duration::from_secs(args.timeout_secs),
         strict_start: args.strict_from.map(Duration::from_secs),
+        skips_time_check: args.no_strict_nodes,
         l1_chain: args.l1_rpc_url.as_deref().map(Chain::new).transpose()?,
     };
     let client = args.archive.extend_client(client)?;

@@ -1,6 +1,11 @@
 //! `POST /nitro`, with the requests of Nitro's `daprovider/daclient` at b72783f.
 
-use std::{io::Write, time::SystemTime};
+use std::{
+    io::{BufRead, BufReader, Write},
+    net::TcpListener,
+    thread,
+    time::SystemTime,
+};
 
 use base64::{Engine, prelude::BASE64_STANDARD};
 use coreguard_evm::hash_keccak;
@@ -11,7 +16,7 @@ use crate::{
         Gateway, MAX_INPUT_LEN, WRITER, create_content_commitment, field, flip_bit, replace_field,
     },
     harness::{Workspace, get_text, wait_until},
-    http::{read_response, start_request},
+    http::{get_metric, read_response, start_request},
 };
 
 const INVALID_CERTIFICATE: &str = "certificate validation failed";
@@ -196,4 +201,55 @@ fn strict_rules_leave_no_certificate_without_a_verdict() {
     }
     assert_error(recover_payload(&gateway, &future, now + 100), None, "so far");
     gateway.send_get(&certificate).assert_status(400, "--l1-rpc-url");
+}
+
+#[test]
+fn text_of_an_archive_reaches_no_reply() {
+    let (mut workspace, listener) = (Workspace::new(), TcpListener::bind("127.0.0.1:0").unwrap());
+    workspace
+        .set_variable("AWS_ENDPOINT_URL", &format!("http://{}", listener.local_addr().unwrap()));
+    thread::spawn(move || {
+        for mut stream in listener.incoming().flatten() {
+            BufReader::new(&stream).lines().map_while(Result::ok).find(String::is_empty);
+            let header =
+                format!("Connection: close\r\nContent-Length: {}", INVALID_CERTIFICATE.len());
+            _ = write!(stream, "HTTP/1.1 400 Bad Request\r\n{header}\r\n\r\n{INVALID_CERTIFICATE}");
+        }
+    });
+    let options = "--slot-ms 1000 --rotation-slots 2 --epoch-slots 4 --retention-slots 12";
+    let _devnet = workspace.start_devnet(options);
+    let writer = Gateway::start(&workspace, WRITER);
+    let reader = Gateway::start(&workspace, "--archive s3://bucket");
+    let certificate = store_message(&writer, b"batch").unwrap();
+    wait_until(|| writer.send_get(&certificate).status == 404);
+    let cause = "cannot access the archive's object";
+    for certificate in [create_content_commitment(&certificate, b"batch"), certificate] {
+        wait_until(|| reader.send_get(&certificate).to_text().contains(cause));
+        assert!(!reader.send_get(&certificate).to_text().contains(INVALID_CERTIFICATE));
+        assert_error(recover_payload(&reader, &certificate, get_unix_secs()), None, cause);
+    }
+}
+
+#[test]
+fn unread_reply_counts_towards_max_gets() {
+    let workspace = Workspace::new();
+    let _devnet = workspace.start_devnet("--slot-ms 1000");
+    let gateway = Gateway::start(&workspace, &format!("{WRITER} --max-gets 1"));
+    let certificate = gateway.put_input(&workspace.generate_file("batch", MAX_INPUT_LEN));
+    let params = create_recovery_params(&certificate, get_unix_secs());
+    let body =
+        json!({"id": 1, "method": "daprovider_recoverPayloadAndPreimages", "params": params});
+    let header = format!("Content-Length: {}\r\n", body.to_string().len());
+    let mut stream = start_request(gateway.address, "POST /nitro", &header);
+    stream.write_all(body.to_string().as_bytes()).unwrap();
+    stream.peek(&mut [0]).unwrap();
+    let result = recover_payload(&gateway, &certificate, get_unix_secs());
+    assert_error(result.map(drop), None, "--max-gets");
+    assert_eq!(read_response(stream).status, 200);
+    wait_until(|| get_metric(gateway.address, "coreguard_gateway_get_active") == 0.0);
+
+    // A reply repeats its request's ID without a permit.
+    let body = json!({"id": "7".repeat(10_000), "method": "daprovider_getSupportedHeaderBytes"});
+    let reply = send_body(&gateway, &body.to_string());
+    assert_eq!((&reply["id"], &reply["error"]["code"]), (&Value::Null, &json!(-32_600)));
 }
