@@ -117,6 +117,7 @@ async fn deploy_verifier(args: DeployArgs) -> Result<Report> {
     let trusting_period = Duration::from_secs(args.trusting_period_hours * 3_600);
     args.network
         .run_with_client(async |client| {
+            client.fetch_confirmed_ledger_head().await?;
             let (head, voters) = client.wait_for_evm_voters().await?;
             let (verifier, creation_gas) = Verifier::create_contract(
                 chain,
@@ -144,7 +145,10 @@ async fn feed_verifier(args: FeedArgs) -> Result<Report> {
             let network_id = verifier.fetch_status().await?.network_id;
             ensure!(network_id == client.network().id(), Error::WrongNetwork(verifier.address));
             if args.once {
+                // An unconfirmed head is sent too, since it may still extend the verifier's trust.
+                let confirmation = client.fetch_confirmed_ledger_head().await;
                 let gas = update_verifier(client, &verifier, &account).await?;
+                confirmation.context("the ledger may have a later head")?;
                 return describe_verifier(&verifier, gas).await;
             }
             ignore_hangup()?;

@@ -31,7 +31,7 @@ pub struct Args {
     /// The cores to follow
     #[arg(long = "core", value_name = "CORE", value_delimiter = ',', required = true)]
     cores: Vec<CoreIndex>,
-    /// The oldest anchor slot to print, unless --cursor holds a position. It must be retained or archived; 0 is the oldest retained slot
+    /// The oldest anchor slot to print, unless --cursor holds a position. It must be retained or archived; 0 is the oldest retained slot, or the first one of --archive
     #[arg(long, value_name = "SLOT", default_value_t = 0)]
     from_slot: Slot,
     /// Print only the packages of this Ed25519 public key

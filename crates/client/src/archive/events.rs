@@ -206,6 +206,40 @@ impl Client {
         Ok(Some(stored).filter(is_valid).ok_or(error)?)
     }
 
+    /// Returns the unverified slot from which the archive has the packages of `core`. It is after those
+    /// that had expired when the archive was started.
+    pub(crate) async fn find_first_archived_slot(&self, core: CoreIndex) -> Result<Slot, Error> {
+        let (archive, parameters) = (self.get_archive()?, self.parameters());
+        let progress = ignore_fault(archive.load_progress(core).await)?.unwrap_or_default();
+        let (mut indices, mut has_gap, mut gap_end_slot) = (progress.indices, false, 0);
+        for _ in 0..PAGE_LEN {
+            if progress.lost.is_empty() || indices.is_empty() {
+                break;
+            }
+            let gap = progress.lost.get(&indices.start);
+            let index = gap.map_or(indices.start, |gap| gap.end - 1);
+            (has_gap, indices.start) = (has_gap || gap.is_some(), index + 1);
+            match ignore_fault(archive.load_event(parameters, (core, index)).await)? {
+                Some((record, range))
+                    if record.guarantee.is_some() || progress.pending.contains(&index) =>
+                {
+                    gap_end_slot = gap_end_slot.min(range.events[0].entry.anchor_slot);
+                    break;
+                }
+                Some((_, range)) if has_gap => {
+                    gap_end_slot = range.events[0].get_slot(parameters).saturating_add(1);
+                }
+                None if gap.is_none() => break,
+                _ => {}
+            }
+        }
+        let first_slot = progress.selection.first_slot.max(gap_end_slot);
+        if first_slot > 0 {
+            tracing::warn!(core, first_slot, "the archive has no packages of earlier slots");
+        }
+        Ok(first_slot)
+    }
+
     /// Returns the unverified index of the last archived event of `core` before `first_slot`, or else
     /// that of the first one.
     pub(crate) async fn find_archived_start(

@@ -7,11 +7,15 @@
 //! | `events` | Reads and verifies events, guarantees and proofs |
 //! | `packages` | Reads and verifies data, and chooses between the network and the archive |
 //! | `writer` | Copies one core |
+//! | `checked_store`, `progress`, `proofs` | The writer's checks of its store, its progress and old records |
 
+mod checked_store;
 mod contents;
 mod events;
 mod objects;
 mod packages;
+mod progress;
+mod proofs;
 mod writer;
 
 use std::{io, ops::Range, sync::Arc};

@@ -10,6 +10,7 @@
 //! | `keys/HASH` | The voters' BLS keys |
 //! | `reports/HASH` | The [`Location`] of the report's event, and the package's [contents](super::contents) |
 //! | `packages/HASH`, `roots/HASH` | A list of locations |
+//! | `probe` | One byte, with which a writer tests the store after a failed read |
 
 use std::{fmt, ops::Range, sync::Arc};
 
@@ -85,7 +86,7 @@ pub struct ArchiveProgress {
 
 type EncodedProgress = (ArchiveSelection, Range<u64>, [Vec<Range<u64>>; 2]);
 
-fn compute_hash(value: &impl Encode) -> Hash {
+pub(super) fn compute_hash(value: &impl Encode) -> Hash {
     hash_many(&[&value.encode()])[0]
 }
 
@@ -120,6 +121,10 @@ impl Archive {
 
     fn get_voter_keys_path(&self, hash: &Hash) -> String {
         format!("{}/keys/{}", self.prefix, format_hash(hash))
+    }
+
+    pub(super) fn get_probe_path(&self) -> String {
+        format!("{}/probe", self.prefix)
     }
 
     fn get_progress_path(&self, core: CoreIndex) -> String {
@@ -202,15 +207,18 @@ impl Archive {
         Some(keys).filter(|keys| compute_hash(keys) == *hash).ok_or(ArchiveError::Damaged(path))
     }
 
-    /// Returns the hash of `keys`, and writes them unless that is `saved_hash`.
+    /// Returns the hash of `keys`, and writes them unless that is `saved_hash` and their object exists.
     pub(super) async fn save_voter_keys(
         &self,
         keys: Vec<KeyAnnouncement>,
         saved_hash: Option<Hash>,
     ) -> Result<Hash, ArchiveError> {
         let hash = compute_hash(&keys);
-        if saved_hash != Some(hash) {
-            self.put_value(&self.get_voter_keys_path(&hash), codec::encode(&keys)).await?;
+        let path = self.get_voter_keys_path(&hash);
+        let is_saved = saved_hash == Some(hash)
+            && self.get_range(&path, 0..1).await.is_ok_and(|bytes| !bytes.is_empty());
+        if !is_saved {
+            self.put_value(&path, codec::encode(&keys)).await?;
         }
         Ok(hash)
     }

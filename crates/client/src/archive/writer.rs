@@ -2,6 +2,9 @@
 //!
 //! The progress is written after all objects of a batch, and every other object has the same meaning
 //! whoever writes it. So a crash repeats one batch, and several writers may share a store.
+//!
+//! The store may not be the one that the writer has opened. So before each write of the progress, it
+//! confirms that the batch's objects exist, and continues from the stored progress if that has changed.
 
 use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 
@@ -16,13 +19,17 @@ use coreguard_protocol::{
 use coreguard_recovery::{Error::InvalidEncoding, SegmentSelection};
 use coreguard_runtime::{ByteBudget, Pool, run_blocking};
 use futures::future::try_join_all;
+use rangemap::RangeSet;
 use tokio::time::timeout;
 
 use super::{
     ArchiveError, ArchiveProgress, ArchiveSelection, ArchiveStore,
+    checked_store::CheckedStore,
     contents::encode_contents,
     ignore_fault,
     objects::{EventRecord, Location},
+    progress::{clip_indices, subtract_indices},
+    proofs::ProofVerifier,
 };
 use crate::{Client, Error, PackageFilter, Source, ledger::ProvenEvents};
 
@@ -51,9 +58,14 @@ pub struct ArchiveWriter {
     base_client: Client,
     /// The same client, or its [reader](Client::select_certification_reader) for the present call.
     client: Client,
+    store: Arc<CheckedStore>,
     core: CoreIndex,
     progress: ArchiveProgress,
+    /// What the store had at the last read or write, unless that was missing or damaged.
     saved_progress: Option<ArchiveProgress>,
+    /// The events whose packages were unavailable in the present call.
+    unavailable: RangeSet<u64>,
+    proof_verifier: ProofVerifier,
     saved_keys_hash: Option<Hash>,
     budget: ByteBudget,
     copied_count: u64,
@@ -69,31 +81,25 @@ impl ArchiveWriter {
         selection: ArchiveSelection,
     ) -> Result<Self, Error> {
         client.check_core(core)?;
-        let client = client.with_archive(store);
-        let saved_progress = match client.get_archive()?.load_progress(core).await {
-            Ok(ArchiveProgress { selection: saved, .. }) if saved != selection => {
-                return Err(ArchiveError::OtherSelection { core, saved }.into());
-            }
-            Err(ArchiveError::Missing(_)) => None,
+        let store = Arc::new(CheckedStore::new(store, client.network().id()));
+        let client = client.with_archive(store.clone());
+        let saved_progress = match load_progress(&client, core, selection).await {
             Err(ArchiveError::Damaged(path)) => {
                 tracing::warn!(path, "the archive's progress is damaged; checking every event");
                 None
             }
-            result => Some(result?),
+            result => result?,
         };
-        let mut progress =
-            saved_progress.clone().unwrap_or(ArchiveProgress { selection, ..Default::default() });
-        if saved_progress.is_none() {
-            let (reader, _) = client.select_certification_reader().await?;
-            let index = find_start(&reader, core, selection.first_slot).await?;
-            progress.indices = index..index;
-        }
+        let progress = resume_or_start(&client, core, selection, &saved_progress).await?;
         Ok(Self {
             base_client: client.clone(),
             client,
+            store,
             core,
             progress,
             saved_progress,
+            unavailable: RangeSet::new(),
+            proof_verifier: ProofVerifier::default(),
             saved_keys_hash: None,
             budget: ByteBudget::new(MAX_ACTIVE_LEN),
             copied_count: 0,
@@ -116,7 +122,7 @@ impl ArchiveWriter {
         self.copied_count
     }
 
-    /// Returns the number of events that this writer has added to [`ArchiveProgress::lost`].
+    /// Returns the number of events that [`ArchiveProgress::lost`] has gained since [`Self::open`].
     pub fn lost_count(&self) -> u64 {
         self.lost_count
     }
@@ -132,40 +138,53 @@ impl ArchiveWriter {
     /// Copies the events up to the ledger's head, and then tries each earlier pending one once. An
     /// unavailable package becomes pending, and an expired one is logged and becomes lost. After an
     /// error or a cancellation, the next call continues.
+    ///
+    /// If the validators that answer may be behind the ledger, it copies what they have, and then fails
+    /// with [`Error::TooFewAnswers`].
     pub async fn copy_to_head(&mut self) -> Result<(), Error> {
         let unconfirmed;
         (self.client, unconfirmed) = self.base_client.select_certification_reader().await?;
-        let pending = Vec::from_iter(self.progress.pending.iter().cloned());
-        match (self.copy_new_events().await, unconfirmed) {
+        (self.unavailable, self.proof_verifier) = Default::default();
+        self.merge_stored_progress().await?;
+        self.check_last_batch().await?;
+        let mut remaining = self.progress.pending.clone();
+        let mut head_confirmation = match (self.copy_new_events().await, unconfirmed) {
             // Validators that may have been replaced prove no fork, and replace no record.
             (Err(Error::LedgerFork { .. }), Some(error)) => return Err(error),
-            (Ok(()), Some(error)) if !pending.is_empty() => return Err(error),
-            (result, _) => result?,
+            (Ok(_), Some(error)) if !remaining.is_empty() => return Err(error),
+            (result, Some(_)) => return result?,
+            (result, None) => result?,
+        };
+        loop {
+            // Another writer may have added some.
+            remaining.extend(subtract_indices(&self.progress.pending, &self.unavailable));
+            remaining = clip_indices(&remaining, &self.progress.indices);
+            let Some(indices) = remaining.first().cloned() else { return head_confirmation };
+            remaining.remove(indices.start..Box::pin(self.copy_batch(indices)).await?);
+            // A verification can take longer than the retention.
+            head_confirmation = self.copy_new_events().await?;
         }
-        for mut indices in pending {
-            while !indices.is_empty() {
-                indices.start = Box::pin(self.copy_batch(indices.clone())).await?;
-                // A verification can take longer than the retention.
-                self.copy_new_events().await?;
-            }
-        }
-        Ok(())
     }
 
-    async fn copy_new_events(&mut self) -> Result<(), Error> {
+    /// The inner result is an error if the ledger may have a much later head.
+    async fn copy_new_events(&mut self) -> Result<Result<(), Error>, Error> {
+        let (_, head_confirmation) = Box::pin(self.client.poll_ledger_head()).await?;
         let end = Box::pin(self.fetch_event_count()).await?;
-        while self.progress.indices.end < end {
-            let indices = self.progress.indices.end..end;
-            self.progress.indices.end = Box::pin(self.copy_batch(indices)).await?;
+        loop {
+            if self.progress.indices.end < end {
+                let indices = self.progress.indices.end..end;
+                self.progress.indices.end = Box::pin(self.copy_batch(indices)).await?;
+            }
             self.save_progress().await?;
+            if self.progress.indices.end >= end {
+                return Ok(head_confirmation);
+            }
         }
-        self.save_progress().await
     }
 
     /// Returns the core's number of events, at a head that is not behind the archive.
     async fn fetch_event_count(&self) -> Result<u64, Error> {
         let (client, core) = (&self.client, self.core);
-        client.fetch_ledger_head().await?;
         for _ in 0..MAX_AWAITED_HEAD_COUNT {
             let CoreEvents { header, summary, .. } =
                 client.fetch_stored_events(core, u64::MAX..u64::MAX).await?;
@@ -189,10 +208,77 @@ impl ArchiveWriter {
         Ok(ignore_fault(load.await)?.map(|(_, range)| range))
     }
 
+    /// Makes the last batch pending if the store lacks its last record. The store may have been replaced
+    /// just before the write of the progress.
+    async fn check_last_batch(&mut self) -> Result<(), Error> {
+        let Range { start, end } = self.progress.indices;
+        if start < end
+            && !self.progress.lost.contains(&(end - 1))
+            && self.load_last_event().await?.is_none()
+        {
+            let indices = start.max(end.saturating_sub(MAX_READ_RANGES as u64))..end;
+            self.progress.pending.extend(self.progress.lost.gaps(&indices));
+        }
+        Ok(())
+    }
+
+    /// Returns the progress from which the unsaved changes have started.
+    fn get_base_progress(&self) -> ArchiveProgress {
+        let (selection, start) = (self.progress.selection, self.progress.indices.start);
+        let empty = ArchiveProgress { selection, indices: start..start, ..Default::default() };
+        self.saved_progress.clone().unwrap_or(empty)
+    }
+
+    /// Discards the unsaved results if the store lacks their objects, and otherwise applies them to the
+    /// stored progress.
+    async fn merge_stored_progress(&mut self) -> Result<(), Error> {
+        let (core, selection) = (self.core, self.progress.selection);
+        // This is first, so that the objects are confirmed for the store that has this progress.
+        let loaded = load_progress(&self.client, core, selection).await;
+        if let Err(error) = self.store.confirm_puts().await {
+            let mut base = self.get_base_progress();
+            base.pending.extend(clip_indices(&self.progress.pending, &base.indices));
+            self.progress = base;
+            return Err(error.into());
+        }
+        let stored = match loaded {
+            Err(ArchiveError::Damaged(_)) if self.saved_progress.is_none() => None,
+            Err(error @ ArchiveError::Damaged(_)) => {
+                self.saved_progress = None;
+                self.schedule_verification();
+                return Err(error.into());
+            }
+            result => result?,
+        };
+        if stored == self.saved_progress {
+            return Ok(());
+        }
+        let base = self.get_base_progress();
+        let mut merged = resume_or_start(&self.client, core, selection, &stored).await?;
+        if stored.is_none() || merged.indices.end < base.indices.end {
+            let (expected, actual) = (base.indices.end, merged.indices.end);
+            tracing::warn!(
+                core,
+                expected,
+                actual,
+                "the store has fewer events than before; copying again"
+            );
+        }
+        merged.apply_changes(&base, &self.progress);
+        let new_gaps = subtract_indices(&merged.lost, &self.progress.lost);
+        self.lost_count += new_gaps.iter().map(|range| range.end - range.start).sum::<u64>();
+        (self.progress, self.saved_progress) = (merged, stored);
+        Ok(())
+    }
+
     async fn save_progress(&mut self) -> Result<(), Error> {
+        if self.saved_progress.as_ref() != Some(&self.progress) {
+            Box::pin(self.merge_stored_progress()).await?;
+        }
         if self.saved_progress.as_ref() != Some(&self.progress) {
             self.client.get_archive()?.save_progress(self.core, &self.progress).await?;
             self.saved_progress = Some(self.progress.clone());
+            self.store.confirm_puts().await?;
         }
         Ok(())
     }
@@ -208,6 +294,10 @@ impl ArchiveWriter {
             let end = indices.end.min(start + MAX_READ_RANGES as u64);
             match client.fetch_event_proofs(core, start..end).await {
                 Err(Error::LedgerUnavailable) if !deleted.is_empty() => None,
+                // Validators can keep an expired event for longer than the next ones.
+                Err(Error::LedgerUnavailable) if end > start + 1 => {
+                    Some(client.fetch_event_proofs(core, start..start + 1).await?)
+                }
                 result => Some(result?),
             }
         } else {
@@ -219,10 +309,14 @@ impl ArchiveWriter {
         {
             return Err(Error::LedgerFork { core, height: page.header.height });
         }
+        let mut damaged = Vec::new();
         let batch = match proven {
             Some(proven) => self.copy_events(proven).await?,
             None => match client.restore_events(core, deleted.clone(), page).await {
-                Ok(page) => Batch { page, guarantees: BTreeMap::new() },
+                Ok(page) => {
+                    damaged = self.proof_verifier.list_damaged_records(client, core, &page).await?;
+                    Batch { page, guarantees: BTreeMap::new() }
+                }
                 Err(error) if error.is_archive_fault() => {
                     let is_missing = matches!(error, Error::Archive(ArchiveError::Missing(_)));
                     let end = if is_new && is_missing { deleted.end } else { start + 1 };
@@ -235,16 +329,23 @@ impl ArchiveWriter {
         let indices = batch.page.range.get_indices();
         let events = indices.clone().zip(&batch.page.range.events);
         let copies = events.map(|(index, event)| self.copy_package(&batch, index, event));
-        let outcomes = try_join_all(Vec::from_iter(copies)).await?;
+        let mut outcomes = try_join_all(Vec::from_iter(copies)).await?;
+        for index in damaged {
+            outcomes[(index - indices.start) as usize] = Outcome::Lost;
+        }
         let mut start = indices.start;
         for run in outcomes.chunk_by(PartialEq::eq) {
             let indices = start..start + run.len() as u64;
             start = indices.end;
             self.progress.pending.remove(indices.clone());
+            self.progress.lost.remove(indices.clone());
             match run[0] {
                 Outcome::Complete => {}
                 Outcome::Copied => self.copied_count += run.len() as u64,
-                Outcome::Pending => self.progress.pending.insert(indices),
+                Outcome::Pending => {
+                    self.progress.pending.insert(indices.clone());
+                    self.unavailable.insert(indices);
+                }
                 Outcome::Lost => self.record_loss(indices, None),
             }
         }
@@ -254,7 +355,7 @@ impl ArchiveWriter {
     fn record_loss(&mut self, indices: Range<u64>, cause: Option<Error>) {
         tracing::error!(
             "the archive has a gap: events {} to {} of core {} have expired, and it has no intact \
-             copy of their packages{}",
+             copy of their packages or proofs{}",
             indices.start,
             indices.end - 1,
             self.core,
@@ -468,6 +569,36 @@ impl ArchiveWriter {
         let exports = run_blocking(Pool::Short, || Exports::new(segments)).await;
         Ok((Bytes::new(), exports.expect("a guarantee's export count is within the limit")))
     }
+}
+
+/// Returns the stored progress of `core`, which must have `selection`, or `None` if it is missing.
+async fn load_progress(
+    client: &Client,
+    core: CoreIndex,
+    selection: ArchiveSelection,
+) -> Result<Option<ArchiveProgress>, ArchiveError> {
+    match client.get_archive()?.load_progress(core).await {
+        Ok(ArchiveProgress { selection: saved, .. }) if saved != selection => {
+            Err(ArchiveError::OtherSelection { core, saved })
+        }
+        Err(ArchiveError::Missing(_)) => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+/// Returns `stored`, or else the progress of a new archive.
+async fn resume_or_start(
+    client: &Client,
+    core: CoreIndex,
+    selection: ArchiveSelection,
+    stored: &Option<ArchiveProgress>,
+) -> Result<ArchiveProgress, Error> {
+    if let Some(progress) = stored {
+        return Ok(progress.clone());
+    }
+    let (reader, _) = client.select_certification_reader().await?;
+    let index = find_start(&reader, core, selection.first_slot).await?;
+    Ok(ArchiveProgress { selection, indices: index..index, ..Default::default() })
 }
 
 /// Returns the index of an event of `core` before `first_slot`, or else zero.

@@ -40,7 +40,7 @@ pub struct LedgerCursor {
 impl LedgerCursor {
     /// Returns a cursor before the packages that are anchored from `first_slot` on. Its follower fails
     /// with [`Error::ExpiredLedgerCursor`] if that slot has expired. Slot 0 stands for the oldest
-    /// retained one.
+    /// retained one, or for the first one of the follower's [archive](crate::Client::with_archive).
     pub fn new(network: &Network, filter: PackageFilter, first_slot: Slot) -> Self {
         Self {
             network_id: network.id(),

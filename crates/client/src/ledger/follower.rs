@@ -15,7 +15,7 @@ use coreguard_protocol::{
 };
 use coreguard_request::{methods::FindGuarantees, start_call};
 use coreguard_runtime::{Pool, run_blocking};
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use tokio::time::{sleep, timeout};
 
 use super::{
@@ -178,10 +178,25 @@ impl LedgerFollower {
     fn update_start(&mut self) -> Slot {
         let first_retained =
             self.client.get_ledger_head().map_or(0, |head| head.get_complete_start());
-        if self.cursor.is_start_open {
+        if self.cursor.is_start_open && !self.needs_archived_start() {
             self.cursor.first_slot = self.cursor.first_slot.max(first_retained);
         }
         first_retained
+    }
+
+    /// Returns whether the cursor is a new one of slot 0, which stands for the archive's first slot.
+    fn needs_archived_start(&self) -> bool {
+        let LedgerCursor { is_start_open, first_slot, trees, .. } = &self.cursor;
+        *is_start_open && *first_slot == 0 && trees.is_empty() && self.client.archive.is_some()
+    }
+
+    /// Fails if the cursor's first slot has expired before each core's start was found.
+    fn check_start(&self, first_retained: Slot) -> Result<(), Error> {
+        let is_start_expired = self.cursor.first_slot < first_retained;
+        if !self.merger.has_started() && is_start_expired && self.client.archive.is_none() {
+            return Err(self.create_expiry_error(first_retained));
+        }
+        Ok(())
     }
 
     fn create_expiry_error(&self, oldest_retained: Slot) -> Error {
@@ -217,6 +232,8 @@ impl LedgerFollower {
             if has_moved {
                 return Ok(None);
             }
+            // Validators refuse a start whose events they have deleted.
+            self.check_start(first_retained)?;
             match Box::pin(self.fetch_restored_pages(&starts, after)).await {
                 Ok(pages) => has_moved = self.add_pages(&starts, pages)?,
                 Err(error) if error.is_archive_fault() => return Err(error),
@@ -245,6 +262,13 @@ impl LedgerFollower {
         let Some(head) = client.get_ledger_head() else {
             return client.refresh_ledger_head().await.map(|_| Vec::new());
         };
+        if self.needs_archived_start() {
+            let slots = starts.iter().map(|&(core, _)| client.find_first_archived_slot(core));
+            let slots = try_join_all(Vec::from_iter(slots)).await?;
+            self.cursor.first_slot = slots.into_iter().fold(head.get_complete_start(), Slot::min);
+            self.cursor.is_start_open = false;
+            return Ok(Vec::new());
+        }
         let mut starts = starts.to_vec();
         for (core, start) in &mut starts {
             if matches!(*start, RangeStart::Slot(slot) if slot < head.get_complete_start())
@@ -317,10 +341,7 @@ impl LedgerFollower {
         pages: Vec<CoreEvents>,
     ) -> Result<bool, Error> {
         let (first_retained, mut has_moved) = (self.update_start(), false);
-        let is_start_expired = self.cursor.first_slot < first_retained;
-        if !self.merger.has_started() && is_start_expired && self.client.archive.is_none() {
-            return Err(self.create_expiry_error(first_retained));
-        }
+        self.check_start(first_retained)?;
         for (&(core, _), page) in starts.iter().zip(pages) {
             let continuity = self.merger.check_page(core, &page);
             match continuity {

@@ -76,7 +76,7 @@ impl LedgerCache {
         self.state.lock().head.map(|head| head.get_position()).unwrap_or_default()
     }
 
-    pub(super) fn get_voter_keys(&self) -> Option<Arc<VoterKeys>> {
+    pub(crate) fn get_voter_keys(&self) -> Option<Arc<VoterKeys>> {
         self.state.lock().keys.clone()
     }
 
@@ -132,6 +132,13 @@ impl Client {
     /// One validator with a recent head suffices. In a halt, all are asked, and the latest head counts.
     pub async fn fetch_ledger_head(&self) -> Result<Header, Error> {
         Ok(self.poll_ledger_head().await?.0)
+    }
+
+    /// As [`Self::fetch_ledger_head`], but it fails with [`Error::TooFewAnswers`] if the ledger may
+    /// have a much later head.
+    pub async fn fetch_confirmed_ledger_head(&self) -> Result<Header, Error> {
+        let (head, confirmation) = self.poll_ledger_head().await?;
+        confirmation.map(|()| head)
     }
 
     /// As [`Self::fetch_ledger_head`], and also returns an error if that head is old and fewer than two

@@ -2,7 +2,13 @@
 
 #![allow(clippy::unwrap_used, reason = "a panic fails the test")]
 
-use std::{collections::BTreeMap, io, ops::Range, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+    ops::Range,
+    sync::Arc,
+    time::Duration,
+};
 
 use bytes::Bytes;
 use coreguard_client::{
@@ -41,10 +47,18 @@ struct MemoryStore {
     objects: Mutex<BTreeMap<String, Bytes>>,
     /// The puts that succeed before all others fail, as in a crash.
     remaining_put_count: Mutex<Option<usize>>,
+    /// The objects whose reads fail until they are replaced, as on a bad sector.
+    unreadable_paths: Mutex<BTreeSet<String>>,
+    fails_all_reads: Mutex<bool>,
+    /// The objects that replace all others after this number of puts, as by a mount.
+    scheduled_mount: Mutex<Option<(usize, BTreeMap<String, Bytes>)>>,
 }
 
 impl ArchiveStore for MemoryStore {
     fn get_range(&self, path: &str, range: Range<u64>) -> BoxFuture<'_, io::Result<Option<Bytes>>> {
+        if *self.fails_all_reads.lock() || self.unreadable_paths.lock().contains(path) {
+            return Box::pin(async { Err(io::Error::other("bad sector")) });
+        }
         let object = self.objects.lock().get(path).map(|object| {
             let [start, end] = [range.start, range.end].map(|each| object.len().min(each as usize));
             object.slice(start..end)
@@ -58,6 +72,12 @@ impl ArchiveStore for MemoryStore {
             Some(count) => *count -= 1,
             None => {}
         }
+        let mut mount = self.scheduled_mount.lock();
+        if let Some((_, objects)) = mount.take_if(|(put_count, _)| *put_count == 0) {
+            *self.objects.lock() = objects;
+        }
+        mount.iter_mut().for_each(|(put_count, _)| *put_count -= 1);
+        self.unreadable_paths.lock().remove(path);
         self.objects.lock().insert(path.into(), parts.concat().into());
         Box::pin(async { Ok(()) })
     }
@@ -181,7 +201,7 @@ fn new_reader_gets_the_whole_history_after_every_voter_is_replaced() {
         let (client, hashes) = (create_reader(cluster, &store), list_hashes(&packages));
         assert_eq!(follow_core(&client, 1, 143).await.unwrap(), hashes);
         assert_eq!(follow_core(&client, middle_slot, 73).await.unwrap(), hashes[70..]);
-        assert_eq!(follow_core(&client, 0, 3).await.unwrap(), hashes[140..]);
+        assert_eq!(follow_core(&client, 0, 143).await.unwrap(), hashes);
         for package in &packages[..140] {
             read_package(&client, package).await.unwrap();
         }
@@ -683,5 +703,197 @@ fn archive_of_one_builder_has_no_data_of_others_and_keeps_its_selection() {
         // A follower of one builder needs the reports of the others, to pass them.
         let client = create_reader(cluster, &store);
         assert_eq!(follow_core(&client, 1, 2).await.unwrap(), list_hashes(&packages));
+    });
+}
+
+/// Returns the writer after a verification of `store`.
+async fn verify_store(client: &Client, store: &Arc<MemoryStore>) -> ArchiveWriter {
+    let mut writer =
+        ArchiveWriter::open(client, store.clone(), 0, Default::default()).await.unwrap();
+    writer.schedule_verification();
+    writer.copy_to_head().await.unwrap();
+    writer
+}
+
+#[test]
+fn store_that_is_replaced_before_any_write_gets_every_package() {
+    let mut config = create_config();
+    config.parameters.retention_slots = 100;
+    run_with(config, async |cluster| {
+        let (volume, mut packages) =
+            (Arc::new(MemoryStore::default()), post_packages(cluster, 1).await);
+        copy_core(cluster, &volume).await;
+        packages.extend(post_packages(cluster, 2).await);
+        let (client, mut stores) = (cluster.create_client(), Vec::new());
+        let (empty, expected) =
+            (MemoryStore::default(), ArchiveProgress { indices: 0..3, ..Default::default() });
+        // Two stores with the same progress differ only in the objects of the present batch.
+        for (before, after) in [(&empty, &*volume), (&*volume, &*volume), (&*volume, &empty)] {
+            for put_count in 0..=1 + 3 * 4 + 1 {
+                let store = before.copy();
+                *store.scheduled_mount.lock() = Some((put_count, after.objects.lock().clone()));
+                let writer = ArchiveWriter::open(&client, store.clone(), 0, Default::default());
+                let mut writer = writer.await.unwrap();
+                _ = writer.copy_to_head().await;
+                if let Some((_, objects)) = store.scheduled_mount.lock().take() {
+                    *store.objects.lock() = objects;
+                }
+                writer.copy_to_head().await.unwrap();
+                assert_eq!(*writer.progress(), expected);
+                stores.push(store);
+            }
+        }
+        cluster.wait_slots(200).await;
+        wait_for_deletion(cluster, 2).await;
+        for store in stores {
+            let client = client.with_archive(store);
+            for package in &packages {
+                read_package(&client, package).await.unwrap();
+            }
+            let key = GuaranteeKey::Package(packages[1].hash());
+            let guarantee = client.find_archived_guarantee(key).await.unwrap();
+            client.wait_for_finality_proof(&guarantee).await.unwrap();
+        }
+    });
+}
+
+#[test]
+fn writer_keeps_the_gap_that_another_has_found() {
+    run_with(create_config(), async |cluster| {
+        let (store, packages) = (Arc::new(MemoryStore::default()), post_packages(cluster, 2).await);
+        let mut writer = open_writer(cluster, &store).await;
+        writer.copy_to_head().await.unwrap();
+        cluster.wait_slots(RETENTION_SLOTS + 20).await;
+        let path = store.find_path(&to_hex(&packages[0].report.hash())[4..]);
+        store.objects.lock().remove(&path);
+        assert_eq!(verify_store(&cluster.create_client(), &store).await.lost_count(), 1);
+        post_packages(cluster, 1).await;
+        writer.copy_to_head().await.unwrap();
+        let progress = copy_core(cluster, &store).await;
+        assert_eq!(Vec::from_iter(progress.lost.into_iter().flatten()), [0]);
+        assert_eq!((progress.indices, progress.pending.len()), (0..3, 0));
+    });
+}
+
+#[test]
+fn writer_fails_if_it_reaches_only_a_validator_with_an_old_head() {
+    run_with(create_config(), async |cluster| {
+        let store = Arc::new(MemoryStore::default());
+        post_packages(cluster, 1).await;
+        cluster.isolate(&[0]);
+        post_packages(cluster, 1).await;
+        cluster.wait_slots(5).await;
+        cluster.kill(1..6);
+        cluster.isolate(&[]);
+        let mut writer = open_writer(cluster, &store).await;
+        let result = writer.copy_to_head().await;
+        assert!(matches!(result, Err(Error::TooFewAnswers { actual: 1, .. })), "{result:?}");
+        assert_eq!(writer.progress().indices, 0..1);
+        let result = cluster.create_client().fetch_confirmed_ledger_head().await;
+        assert!(matches!(result, Err(Error::TooFewAnswers { .. })), "{result:?}");
+    });
+}
+
+#[test]
+fn unreadable_object_delays_no_package_and_is_replaced_or_reported() {
+    let mut config = create_config();
+    config.parameters.retention_slots = 60;
+    run_with(config, async |cluster| {
+        let (base, packages) = (Arc::new(MemoryStore::default()), post_packages(cluster, 2).await);
+        copy_core(cluster, &base).await;
+        post_packages(cluster, 1).await;
+        let client = cluster.create_client();
+        let paths = Vec::from_iter(base.objects.lock().keys().cloned());
+        for path in paths {
+            let store = base.copy();
+            store.unreadable_paths.lock().insert(path.clone());
+            assert_eq!(copy_core(cluster, &store).await.indices, 0..3, "{path}");
+            assert_eq!(verify_store(&client, &store).await.lost_count(), 0, "{path}");
+            assert!(store.unreadable_paths.lock().is_empty(), "{path}");
+        }
+
+        copy_core(cluster, &base).await;
+        cluster.wait_slots(80).await;
+        let path = base.find_path(&to_hex(&packages[0].report.hash())[4..]);
+        base.unreadable_paths.lock().insert(path);
+        // An outage of the whole store is no gap.
+        let mut writer = open_writer(cluster, &base).await;
+        *base.fails_all_reads.lock() = true;
+        writer.schedule_verification();
+        assert!(writer.copy_to_head().await.is_err() && writer.lost_count() == 0);
+        *base.fails_all_reads.lock() = false;
+        let progress = verify_store(&client, &base).await.progress().clone();
+        assert_eq!(Vec::from_iter(progress.lost.into_iter().flatten()), [0]);
+    });
+}
+
+#[test]
+fn verification_repairs_or_reports_all_damage_of_proofs() {
+    run_with(create_config(), async |cluster| {
+        let (store, packages) = (Arc::new(MemoryStore::default()), post_packages(cluster, 3).await);
+        copy_core(cluster, &store).await;
+        wait_for_deletion(cluster, 2).await;
+        let client = cluster.create_client();
+        let path = store.find_path("/events/0/1");
+        let edits: [fn(&mut EventRecord); 5] = [
+            |record| record.0.round += 1,
+            |record| record.0.header.time_ms += 1,
+            |record| record.0.header.voter_epoch = 1 << 30,
+            |record| record.1[0] ^= 1,
+            |record| record.3.as_mut().unwrap().events[0].height += 1,
+        ];
+        for edit in edits {
+            let mut record: EventRecord = codec::decode(&store.objects.lock()[&path]).unwrap();
+            edit(&mut record);
+            let copy = store.copy();
+            copy.objects.lock().insert(path.clone(), codec::encode(&record));
+            let progress = verify_store(&client, &copy).await.progress().clone();
+            assert_eq!(Vec::from_iter(progress.lost.into_iter().flatten()), [1]);
+        }
+
+        // The validators still have the same keys.
+        store.objects.lock().retain(|path, _| !path.contains("/keys/"));
+        assert_eq!(verify_store(&client, &store).await.lost_count(), 0);
+        let (client, key) = (client.with_archive(store), GuaranteeKey::Package(packages[0].hash()));
+        let guarantee = client.find_archived_guarantee(key).await.unwrap();
+        client.wait_for_finality_proof(&guarantee).await.unwrap();
+    });
+}
+
+#[test]
+fn follower_without_a_first_slot_starts_with_the_archive() {
+    run_with(create_config(), async |cluster| {
+        post_packages(cluster, 3).await;
+        wait_for_deletion(cluster, 2).await;
+        let (first_slot, packages) = (cluster.get_slot(), post_packages(cluster, 2).await);
+        let (client, mut stores) = (cluster.create_client(), Vec::new());
+        // The first one starts with a gap.
+        for first_slot in [0, first_slot] {
+            let (store, selection) =
+                (Arc::new(MemoryStore::default()), ArchiveSelection { builder: None, first_slot });
+            let writer = ArchiveWriter::open(&client, store.clone(), 0, selection);
+            writer.await.unwrap().copy_to_head().await.unwrap();
+            stores.push(store);
+        }
+        wait_for_deletion(cluster, 4).await;
+        for store in stores {
+            let hashes = follow_core(&create_reader(cluster, &store), 0, 2).await;
+            assert_eq!(hashes.unwrap(), list_hashes(&packages));
+        }
+    });
+}
+
+#[test]
+fn deleted_start_is_reported_to_a_client_that_knows_a_head() {
+    run_with(create_config(), async |cluster| {
+        let (client, first_slot) = (cluster.create_client(), cluster.get_slot());
+        post_packages(cluster, 3).await;
+        let entry = client.fetch_events(0, 0..1).await.unwrap().range.events[0].entry;
+        wait_for_deletion(cluster, 2).await;
+        client.fetch_ledger_head().await.unwrap();
+        let error = follow_core(&client, first_slot.max(1), 1).await.unwrap_err();
+        assert!(matches!(error, Error::ExpiredLedgerCursor { .. }), "{error}");
+        let error = client.wait_for_certification(entry).await.unwrap_err();
+        assert!(error.to_string().contains("has expired"), "{error}");
     });
 }
