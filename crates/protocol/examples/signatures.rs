@@ -26,11 +26,6 @@ fn main() {
         message: message.clone(),
     }));
     println!("signing: {:.1} µs", measure_us(|| keys[0].sign(&message)));
-    for len in [2, 3, 4, 8, 42] {
-        let messages = vec![message.clone(); len];
-        let time_us = measure_us(|| keys[0].sign_all(&messages));
-        println!("signing {len}: {:.1} µs per signature", time_us / len as f64);
-    }
     for len in [1, 2, 4, 8, 18, 48, 128, 683] {
         let verify = || assert!(!verify_signatures(&claims[..len]).contains(&false));
         let time_us = run_with_threads(1, || measure_us(verify));

@@ -28,19 +28,17 @@ impl Assurance {
         Self { validator, signature: key.sign(&message) }
     }
 
-    /// As [`Self::sign`] for each core, report hash and index of `shards`, in less time.
+    /// As [`Self::sign`] for each core, report hash and index of `shards`.
     pub fn sign_all(
         network: &Network,
         shards: &[(CoreIndex, WorkReportHash, ValIndex)],
         key: &SigningKey,
     ) -> Vec<Self> {
-        let messages = (shards.iter()).map(|&(core, report_hash, validator)| {
-            get_message(network, core, report_hash, validator)
-        });
-        let signatures = key.sign_all(&Vec::from_iter(messages));
-        (shards.iter().zip(signatures))
-            .map(|(&(.., validator), signature)| Self { validator, signature })
-            .collect()
+        let sign = |&(core, report_hash, validator)| {
+            let message = get_message(network, core, report_hash, validator);
+            Self { validator, signature: key.sign(&message) }
+        };
+        shards.iter().map(sign).collect()
     }
 
     /// Returns whether `signer` signed this for the report `report_hash` of `core`.

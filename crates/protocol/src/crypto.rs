@@ -106,15 +106,6 @@ impl SigningKey {
             self.key_pair.sign(message).as_ref().try_into().expect("RFC 8032 fixes the length");
         Signature(signature.into())
     }
-
-    /// Returns the result of [`Self::sign`] for each of `messages`, in less time.
-    pub fn sign_all(&self, messages: &[Vec<u8>]) -> Vec<Signature> {
-        #[cfg(target_arch = "x86_64")]
-        if let Some(signatures) = crate::batch::sign_batch(self, messages) {
-            return signatures;
-        }
-        messages.iter().map(|message| self.sign(message)).collect()
-    }
 }
 
 impl fmt::Debug for SigningKey {

@@ -1,4 +1,4 @@
-//! Ed25519 in batches: signing, and ZIP 215's batch equation with the signers' keys kept decompressed.
+//! ZIP 215's batch equation for Ed25519, with the signers' keys kept decompressed.
 //!
 //! An assurer checks 680 signatures per slot, all from the same 1,023 keys. `ed25519-zebra`
 //! decompresses each key again for every batch, which is a third of its time.
@@ -10,8 +10,6 @@ mod ifma;
 mod key_cache;
 #[cfg(target_arch = "x86_64")]
 mod powers;
-#[cfg(target_arch = "x86_64")]
-mod signing;
 
 use curve25519_dalek::{
     EdwardsPoint, Scalar,
@@ -22,8 +20,6 @@ use curve25519_dalek::{
 use sha2::{Digest, Sha512};
 
 use self::key_cache::KeyCache;
-#[cfg(target_arch = "x86_64")]
-pub use self::signing::sign_batch;
 use crate::SignedMessage;
 
 fn compute_challenge(nonce: &[u8; 32], key: &[u8; 32], message: &[u8]) -> Scalar {

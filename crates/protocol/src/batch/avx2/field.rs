@@ -50,7 +50,6 @@ macro_rules! map_limbs {
         Field(limbs)
     }};
 }
-pub(super) use {for_each_limb, map_limbs};
 
 const fn get_power_of_two(exponent: i32) -> f64 {
     f64::from_bits(((1023 + exponent) as u64) << 52)
@@ -76,23 +75,6 @@ pub fn decode_limbs(bytes: &[u8; 32]) -> Limbs {
         let word = i64::from_le_bytes(*bytes[start..].first_chunk().expect("start is at most 24"));
         word >> (first_bit - 8 * start) & ((1 << (end_bit - first_bit)) - 1)
     }))
-}
-
-/// Returns the representative in `0..p` of the reduced `limbs`. Its time depends on them.
-pub fn encode_limbs(limbs: &Limbs) -> [u8; 32] {
-    // Adding `p` to a negative value subtracts 19, and its `2^255` cancels the last carry.
-    let mut carry = if limbs.iter().sum::<f64>() < 0.0 { -19 } else { 0 };
-    let mut halves = [0u128; 2];
-    for_each_limb!(index => {
-        let (first_bit, width) = (FIRST_BITS[index], FIRST_BITS[index + 1] - FIRST_BITS[index]);
-        carry += (limbs[index] * get_power_of_two(-first_bit)) as i64;
-        halves[first_bit as usize / 128] |= ((carry & ((1 << width) - 1)) as u128) << (first_bit % 128);
-        carry >>= width;
-    });
-    debug_assert!(matches!(carry, -1 | 0));
-    let mut bytes = [0; 32];
-    bytes.copy_from_slice(halves.map(u128::to_le_bytes).as_flattened());
-    bytes
 }
 
 /// A sum of products, split at the unit of the next limb.
@@ -438,7 +420,6 @@ mod tests {
                     assert_eq!(to_canonical(to_integer(limbs, 1)), expected, "{lanes:?}");
                     assert_eq!(zero_bits >> lane & 1 == 1, expected.bits() == 0);
                     assert_eq!(odd_bits >> lane & 1 == 1, expected.bit(0));
-                    assert_eq!(to_integer(decode_limbs(&encode_limbs(&limbs)), 2), expected);
                 }
             };
             check(left.reduce(), &|a, _| a);

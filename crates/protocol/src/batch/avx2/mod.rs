@@ -1,10 +1,9 @@
 //! The batch equation in four lanes of AVX2 with FMA, which is about twice as fast as
-//! `curve25519-dalek`. It also computes the nonces of signatures. See `journal/package-cost.md`.
+//! `curve25519-dalek`. See `journal/package-cost.md`.
 //!
 //! Four nonces are decompressed at once. A key is cached with its odd multiples. A nonce needs no
 //! multiples, because its weight is sparse.
 
-mod base;
 mod digits;
 mod field;
 mod point;
@@ -59,11 +58,6 @@ pub fn check_equations(equations: &[Equation]) -> Option<bool> {
     let sum_count = equations.len().div_ceil(MAX_EQUATIONS_PER_SUM).max(1);
     let mut chunks = equations.chunks(equations.len().div_ceil(sum_count).max(1));
     run_if_supported!(chunks.all(|chunk| check_sum(chunk) == Some(true)))
-}
-
-/// As [`base::multiply_base`], or `None` if the CPU lacks the instructions.
-pub fn multiply_base(scalars: &[Scalar]) -> Option<Vec<[u8; 32]>> {
-    run_if_supported!(base::multiply_base(scalars)).flatten()
 }
 
 /// Returns `None` if a point does not decode.

@@ -7,7 +7,7 @@ use std::arch::x86_64::*;
 
 use super::{
     LANE_COUNT,
-    field::{Field, Limbs, ONE, ZERO, create_limbs, create_mask, decode_limbs, encode_limbs},
+    field::{Field, Limbs, ONE, ZERO, create_limbs, create_mask, decode_limbs},
     single_point::SingleAddend,
 };
 
@@ -94,12 +94,6 @@ impl Addends {
 }
 
 impl Points {
-    #[target_feature(enable = "avx2,fma")]
-    pub fn create_identity() -> Self {
-        let (zero, one) = (Field::broadcast(&ZERO), Field::broadcast(&ONE));
-        Self { x: zero, y: one, z: one, t: zero }
-    }
-
     /// The `z` of `addends` must be one, and that of the result is two.
     #[target_feature(enable = "avx2,fma")]
     pub fn from_addends(Addends([sum, difference, scaled_t]): &Addends) -> Self {
@@ -135,19 +129,6 @@ impl Points {
         let x = root.multiply(&Field::broadcast(&ROOT_OF_MINUS_ONE)).blend(root_mask, &root);
         let x = x.negate_lanes(_mm256_xor_pd(x.find_odd_lanes(), create_mask(is_odd)));
         Some(Self { x, y, z: one, t: x.multiply(&y) })
-    }
-
-    /// Encodes the points, unless one is not on the curve. `z` must be one.
-    #[target_feature(enable = "avx2,fma")]
-    pub fn compress(&self) -> Option<[[u8; 32]; LANE_COUNT]> {
-        let right = self.t.square().multiply(&Field::broadcast(&D)).add(&Field::broadcast(&ONE));
-        let difference = self.y.square().subtract(&self.x.square()).subtract(&right);
-        let odd_bits = _mm256_movemask_pd(self.x.find_odd_lanes());
-        let mut encodings = self.y.to_lanes().map(|y| encode_limbs(&y));
-        for (lane, encoding) in encodings.iter_mut().enumerate() {
-            encoding[31] |= ((odd_bits >> lane & 1) as u8) << 7;
-        }
-        is_full(difference.find_zero_lanes()).then_some(encodings)
     }
 
     /// Makes `z` one in each of `points`.
