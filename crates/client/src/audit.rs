@@ -8,15 +8,14 @@ use coreguard_protocol::{
     messages::GuaranteeKey,
 };
 use coreguard_recovery::{Error::TooFewRoots, Source};
-use coreguard_refine::{Refiner, ReportError, compute_report};
-use coreguard_runtime::{Pool, run_blocking};
+use coreguard_refine::{Refiner, ReportError, refine_bundle};
 use futures::{
     FutureExt,
     future::{BoxFuture, try_join_all},
 };
 use tokio::time::sleep;
 
-use crate::{Client, Error};
+use crate::{Client, Error, local_report::run_cancellable};
 
 /// The most audits of disputed parents that one audit starts, at all depths together. Guarantors
 /// can dispute a chain of any length, and each level holds its bundle and a stack frame.
@@ -95,9 +94,11 @@ impl Client {
     ) -> Result<Audit, Error> {
         let bundle = self.fetch_bundle(guarantee, Source::Shards).await?;
         let (code, input, program) = (self.parameters().code(), bundle.clone(), refiner.clone());
-        let compute_hash =
-            move || compute_report(&*program, code, &input).map(|computed| computed.report.hash());
-        let computed = run_blocking(Pool::Long, compute_hash).await.map_err(Error::Report)?;
+        let compute_hash = run_cancellable(move |control| {
+            refine_bundle(&*program, &input, control)
+                .map(|refined| refined.encode(code).report.hash())
+        });
+        let computed = compute_hash.await.map_err(Error::Report)?;
         if computed != guarantee.report_hash() {
             return Err(Error::FalseReport { signed: guarantee.report_hash(), computed });
         }

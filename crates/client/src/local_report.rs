@@ -13,7 +13,9 @@ use coreguard_protocol::{
     messages::GuaranteeKey,
 };
 use coreguard_recovery::{ProvenSegment, SegmentSelection, Source};
-use coreguard_refine::{BuiltinRefiner, ItemOutput, RefinedBundle, Refiner, compute_report};
+use coreguard_refine::{
+    BuiltinRefiner, ItemOutput, RefineControl, RefinedBundle, Refiner, refine_bundle,
+};
 use coreguard_runtime::{Pool, run_blocking};
 
 use crate::{Client, Error, SignedPackage};
@@ -22,6 +24,11 @@ use crate::{Client, Error, SignedPackage};
 pub(crate) type KnownExports = (RootIdentifier, Exports);
 
 impl Client {
+    /// Returns whether the known schedule lists the builder and the programs that `package` names.
+    pub fn is_authorized(&self, package: &Package) -> bool {
+        self.recovery.is_authorized(package)
+    }
+
     /// Fetches the imports of `package`, and returns the only report that honest guarantors sign.
     pub async fn compute_report(
         &self,
@@ -39,8 +46,9 @@ impl Client {
         known: Option<KnownExports>,
     ) -> Result<(WorkReport, Exports), Error> {
         let code = self.parameters().code();
-        self.use_bundle(package, &refiner.clone(), known, move |bundle| {
-            let computed = compute_report(&*refiner, code, &bundle).map_err(Error::Report)?;
+        self.use_bundle(package, &refiner.clone(), known, move |bundle, control| {
+            let refined = refine_bundle(&*refiner, &bundle, control).map_err(Error::Report)?;
+            let computed = refined.encode(code);
             Ok((computed.report, computed.exports))
         })
         .await
@@ -54,7 +62,7 @@ impl Client {
     ) -> Result<WorkReport, Error> {
         let (code, refiner): (_, Arc<dyn Refiner>) =
             (self.parameters().code(), Arc::new(BuiltinRefiner));
-        self.use_bundle(package, &refiner, None, move |bundle| {
+        self.use_bundle(package, &refiner, None, move |bundle, _| {
             let refined = RefinedBundle::from_outputs(&bundle, outputs.into_iter().map(Ok));
             Ok(refined.map_err(Error::Report)?.encode(code).report)
         })
@@ -67,14 +75,14 @@ impl Client {
         package: &SignedPackage,
         refiner: &Arc<dyn Refiner>,
         known: Option<KnownExports>,
-        task: impl FnOnce(VerifiedBundle) -> Result<T, Error> + Send + 'static,
+        task: impl FnOnce(VerifiedBundle, &RefineControl) -> Result<T, Error> + Send + 'static,
     ) -> Result<T, Error> {
         let extrinsics = package.extrinsics.clone();
         let package = Package::decode(&package.encoded)
             .map_err(|error| Error::InvalidPackage(Refusal::from(error).reason))?;
         let (mappings, imports) = self.fetch_imports(&package, refiner, known).await?;
-        run_blocking(Pool::Long, move || {
-            task(assemble_bundle(package, &extrinsics, mappings, &imports)?)
+        run_cancellable(move |control| {
+            task(assemble_bundle(package, &extrinsics, mappings, &imports)?, control)
         })
         .await
     }
@@ -140,6 +148,21 @@ impl Client {
     }
 }
 
+/// Runs `task` on a blocking thread. Dropping the future cancels its refine, which frees that thread.
+pub(crate) async fn run_cancellable<T: Send + 'static>(
+    task: impl FnOnce(&RefineControl) -> T + Send + 'static,
+) -> T {
+    struct CancelOnDrop(RefineControl);
+    impl Drop for CancelOnDrop {
+        fn drop(&mut self) {
+            self.0.cancel();
+        }
+    }
+    let guard = CancelOnDrop(RefineControl::default());
+    let control = guard.0.clone();
+    run_blocking(Pool::Long, move || task(&control)).await
+}
+
 pub(crate) fn assemble_bundle(
     package: Package,
     extrinsics: &[Bytes],
@@ -154,4 +177,24 @@ pub(crate) fn assemble_bundle(
     imports.iter().for_each(|segment| segment.proof().encode_to(&mut encoded));
     VerifiedBundle::verify(package, mappings, encoded.into())
         .map_err(|refusal| Error::InvalidPackage(refusal.reason))
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::sync::oneshot;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn dropping_the_future_cancels_its_refine() -> Result<(), oneshot::error::RecvError> {
+        let (sender, receiver) = oneshot::channel();
+        let (_blocker, blocked) = std::sync::mpsc::channel::<()>();
+        let refine = run_cancellable(move |control| (sender.send(control.clone()), blocked.recv()));
+        let control = tokio::select! {
+            _ = refine => panic!("the task has returned"),
+            control = receiver => control?,
+        };
+        assert!(control.checkpoint().is_err());
+        Ok(())
+    }
 }

@@ -31,7 +31,8 @@ impl Work {
                 .expect("PackageBuilder::build checked the limits");
         let indices = Vec::from_iter(package.contents().import_specs().map(|import| import.index));
         let imports = Vec::from_iter(ProvenSegment::select(imports, &indices));
-        run_first_item(&assemble_bundle(package, &self.extrinsics, Mappings::new(), &imports)?)
+        let bundle = assemble_bundle(package, &self.extrinsics, Mappings::new(), &imports)?;
+        run_first_item(bundle, &RefineControl::default())
     }
 }
 
@@ -39,13 +40,13 @@ impl Client {
     /// Fetches the imports of `package`, and runs the program of its first item.
     pub async fn run_program(&self, package: &SignedPackage) -> Result<LocalRun, Error> {
         let refiner: Arc<dyn Refiner> = Arc::new(BuiltinRefiner);
-        self.use_bundle(package, &refiner, None, |bundle| run_first_item(&bundle)).await
+        self.use_bundle(package, &refiner, None, run_first_item).await
     }
 }
 
-fn run_first_item(bundle: &VerifiedBundle) -> Result<LocalRun, Error> {
-    let (start, control) = (Instant::now(), RefineControl::default());
-    let result = Pvm::new(bundle, &control, PvmConfig::default()).run_item(0);
+fn run_first_item(bundle: VerifiedBundle, control: &RefineControl) -> Result<LocalRun, Error> {
+    let start = Instant::now();
+    let result = Pvm::new(&bundle, control, PvmConfig::default()).run_item(0);
     let (run, exports) = result.map_err(|failure| Error::Report(failure.into()))?;
     Ok(LocalRun { run, exports, elapsed: start.elapsed() })
 }

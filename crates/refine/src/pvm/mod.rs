@@ -48,7 +48,7 @@ static WORKER_COMMAND: OnceLock<Vec<OsString>> = OnceLock::new();
 
 /// Sets the program and arguments that start a PVM worker. Only the first call has an effect.
 ///
-/// A shared library that contains this crate must call it, or programs run without a memory limit.
+/// A shared library that contains this crate must call it, or no worker starts.
 /// `command` must load that library, which then takes over the process.
 pub fn set_worker_command(command: Vec<OsString>) {
     _ = WORKER_COMMAND.set(command);
@@ -67,7 +67,7 @@ pub fn is_pvm_item(item: &WorkItem) -> bool {
         && Program::from_code_hash(&item.code_hash).is_none()
 }
 
-/// Where and how programs run. If the host does not permit a mode, the next one is used.
+/// Where and how programs run. If the host does not permit the recompiler, the worker interprets.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum PvmMode {
     /// As native code, in a confined worker process. It needs x86-64 Linux with seccomp.
@@ -155,13 +155,9 @@ impl<'a> Pvm<'a> {
         let Self { bundle, config, ref deadline, .. } = *self;
         if config.mode != PvmMode::InProcess {
             #[cfg(target_os = "linux")]
-            match self.workers.run_item(bundle, item_index, config, deadline) {
-                Ok(result) => return Ok(result),
-                Err(worker::WorkerError::Failed(failure)) => return Err(failure),
-                Err(worker::WorkerError::Unavailable(cause)) => warn_interpreting(&cause),
-            }
+            return self.workers.run_item(bundle, item_index, config, deadline);
             #[cfg(not(target_os = "linux"))]
-            warn_interpreting("workers need Linux");
+            return Err(RefineFailure("PVM workers need Linux".into()));
         }
         let interpreter = Backend::new(BackendKind::Interpreter)?;
         let mut exports = Vec::new();

@@ -405,7 +405,6 @@ fn restricted_host_logs_one_message_and_computes_the_same_report() {
         ("namespaces", None),
         ("seccomp", Some("seccomp failed")),
         ("executable memory", Some("cannot run native code")),
-        ("processes", Some("cannot start a worker")),
     ] {
         let output = build_subprocess(case).output().unwrap();
         let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
@@ -417,8 +416,8 @@ fn restricted_host_logs_one_message_and_computes_the_same_report() {
 }
 
 #[test]
-fn transient_failure_to_start_a_worker_is_a_local_failure() {
-    for errno in [libc::EAGAIN, libc::ENOMEM, libc::EMFILE, libc::ENFILE] {
+fn failure_to_start_a_worker_is_a_local_failure() {
+    for errno in [libc::EAGAIN, libc::ENOMEM, libc::EMFILE, libc::ENFILE, libc::EPERM] {
         let thread = thread::spawn(move || {
             let bundle = build_bundle(&[Item::from_source("a1 = 0; ret")]);
             deny_system_calls("processes", errno);

@@ -53,30 +53,9 @@ type WorkerHandshake = Option<String>;
 /// The run without its exports, or a local failure.
 type Reply = Result<PvmRun, String>;
 
-/// Why [`Workers::run_item`] has no result.
-pub enum WorkerError {
-    /// No program has run, and the caller may interpret it.
-    Unavailable(String),
-    Failed(RefineFailure),
-}
-
-impl WorkerError {
-    /// A host that is short of resources must not run the program without `max_memory_len`.
-    fn from_start_error(error: io::Error) -> Self {
-        let message = format!("cannot start a worker: {error}");
-        match Errno::from_io_error(&error) {
-            Some(Errno::AGAIN | Errno::NOMEM | Errno::MFILE | Errno::NFILE) => {
-                RefineFailure(message).into()
-            }
-            _ => Self::Unavailable(message),
-        }
-    }
-}
-
-impl From<RefineFailure> for WorkerError {
-    fn from(failure: RefineFailure) -> Self {
-        Self::Failed(failure)
-    }
+/// Only a worker enforces `max_memory_len`, so no program runs without one.
+fn describe_start_error(error: io::Error) -> RefineFailure {
+    RefineFailure(format!("cannot start a worker: {error}"))
 }
 
 /// Starts the workers of one package, which share one copy of its bundle.
@@ -93,20 +72,19 @@ impl Workers {
         item_index: usize,
         config: PvmConfig,
         deadline: &Deadline<'_>,
-    ) -> Result<(PvmRun, Vec<u8>), WorkerError> {
+    ) -> Result<(PvmRun, Vec<u8>), RefineFailure> {
         let memory = match &mut self.memory {
             Some(memory) => memory,
-            empty => empty.insert(
-                SharedMemory::new(bundle.encoded()).map_err(WorkerError::from_start_error)?,
-            ),
+            empty => {
+                empty.insert(SharedMemory::new(bundle.encoded()).map_err(describe_start_error)?)
+            }
         };
         let request = Request {
             item_index: item_index as u32,
             prefers_recompiler: config.mode == PvmMode::Recompiler,
             max_memory_len: config.max_memory_len,
         };
-        let mut child = spawn_worker(memory, &request).map_err(WorkerError::from_start_error)?;
-        let mut has_greeted = false;
+        let mut child = spawn_worker(memory, &request).map_err(describe_start_error)?;
         let reply = (|| {
             // A pause must not block this thread before it can stop the worker too.
             let unpaused = RefineControl::default();
@@ -115,7 +93,6 @@ impl Workers {
             else {
                 return Ok(None);
             };
-            has_greeted = true;
             handshake.as_deref().map(warn_interpreting);
             // Not earlier: until the handshake, a stopped worker would outlive this process.
             deadline.control.attach_worker(Pid::from_child(&child));
@@ -131,11 +108,7 @@ impl Workers {
             let mut errors = String::new();
             let _ = child.stderr.expect("it is piped").take(1 << 10).read_to_string(&mut errors);
             let message = format!("the PVM worker ended without a result ({status}) {errors:?}");
-            return Err(if has_greeted || status.signal().is_some() {
-                RefineFailure(message).into()
-            } else {
-                WorkerError::Unavailable(message)
-            });
+            return Err(RefineFailure(message));
         };
         let run = reply.map_err(RefineFailure)?;
         let exports = memory.read_exports(run.get_exports_len()).map_err(|error| {
