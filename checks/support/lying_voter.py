@@ -20,7 +20,7 @@ def encode_position(position, height_offset):
 
 
 def encode_contribution(position, entries):
-    """Returns a contribution to round 0 with `entries`, an empty statement and a false signature."""
+    """Returns a contribution to round 0: `entries`, an empty statement and a false signature."""
     statement = bytes(7) + b"\1" + bytes(128)
     contribution = encode_int(0, 4) + statement + b"\0" + encode_list(entries) + b"\0"
     return DELIVER + position + b"\1" + contribution

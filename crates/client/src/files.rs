@@ -88,7 +88,9 @@ fn get_directory(absolute_path: &Path) -> &Path {
     absolute_path.parent().unwrap_or(absolute_path)
 }
 
+/// The file permits nothing that an existing file at `path` denies.
 fn create_temporary_file(path: &Path, mode: u32) -> io::Result<NamedTempFile> {
+    let mode = path.metadata().map_or(mode, |existing| mode & existing.permissions().mode());
     (tempfile::Builder::new().permissions(Permissions::from_mode(mode)))
         .tempfile_in(get_directory(path))
         // The original error names the temporary file, which would confuse the caller's message.
@@ -155,6 +157,17 @@ mod tests {
         assert_eq!(std::fs::read(directory.path().join("target"))?, b"contents");
         symlink("cycle", &cycle)?;
         assert!(replace_file(&cycle, b"contents").is_err());
+        Ok(())
+    }
+
+    #[test]
+    fn replacement_of_a_private_file_stays_private() -> io::Result<()> {
+        let directory = tempfile::tempdir()?;
+        let path = directory.path().join("output");
+        create_file(&path, b"first", SECRET_MODE)?;
+        replace_file(&path, b"second")?;
+        AtomicFile::create(&path)?.commit()?;
+        assert_eq!(path.metadata()?.permissions().mode() & 0o777, SECRET_MODE);
         Ok(())
     }
 

@@ -5,7 +5,7 @@ use coreguard_protocol::{CoreIndex, PackageError, Refusal, Slot, WorkReportHash}
 use jam_std_common::NodeError;
 use jsonrpsee::types::{
     ErrorObjectOwned,
-    error::{INVALID_PARAMS_CODE, SERVER_IS_BUSY_CODE},
+    error::{INVALID_PARAMS_CODE, INVALID_REQUEST_CODE, SERVER_IS_BUSY_CODE},
 };
 use serde::Serialize;
 
@@ -16,6 +16,8 @@ const BUNDLE_UNAVAILABLE_CODE: i32 = 4;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
+    #[error("the call has no valid id, so it was not run")]
+    MissingId,
     #[error("invalid package: {0}")]
     Package(#[from] PackageError),
     #[error("extrinsics has {actual} entries, but the package specifies {expected}")]
@@ -70,6 +72,7 @@ pub enum Outcome {
     Rejected,
     Expired,
     Unknown,
+    ReportMismatch,
 }
 
 impl From<Refusal> for Failure {
@@ -87,6 +90,7 @@ impl From<SubmitError> for Failure {
         let outcome = Some(match error {
             SubmitError::Rejected(_) => Outcome::Rejected,
             SubmitError::Expired(_) => Outcome::Expired,
+            SubmitError::ReportMismatch(_) => Outcome::ReportMismatch,
             _ => Outcome::Unknown,
         });
         let reason_code = error.get_refusal().map(|refusal| refusal.reason as u8);
@@ -107,6 +111,7 @@ impl From<Error> for ErrorObjectOwned {
             | Error::CoreCount { .. }
             | Error::InvalidStart(_)
             | Error::UnknownCore { .. } => (INVALID_PARAMS_CODE, None),
+            Error::MissingId => (INVALID_REQUEST_CODE, None),
             Error::Busy { .. } => (SERVER_IS_BUSY_CODE, None),
             Error::BundleUnavailable(error)
             | Error::SegmentsUnavailable(error)

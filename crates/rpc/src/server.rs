@@ -156,11 +156,12 @@ async fn accept_connections(listener: TcpListener, router: Arc<Router>, mut clie
         };
         let responses = UnsentResponses::default();
         let socket = MeteredSocket::new(socket, account.clone(), responses.clone(), host_permit);
-        let body_account = account.clone();
+        let (body_account, calls) = (account.clone(), socket.calls.clone());
         let admission = move |service| Admission {
             service,
             account: account.clone(),
             responses: responses.clone(),
+            calls: calls.clone(),
         };
         let rpc_service = rpc_builder
             .clone()

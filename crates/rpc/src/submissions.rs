@@ -45,7 +45,7 @@ impl PackageState {
         }
     }
 
-    /// Returns whether the package is proven to get no receipt, whoever submits it.
+    /// Returns whether the package is proven to get no correct receipt, whoever submits it.
     pub fn is_final_failure(&self) -> bool {
         matches!(self, Self::Failed(failure) if failure.outcome != Some(Outcome::Unknown))
     }
@@ -165,15 +165,22 @@ impl Backend {
         let on_event = move |event: SubmitEvent<'_>| {
             event_sender.send_if_modified(|state| apply_event(state, event.kind));
         };
-        // The check would let any caller run refine on this validator, outside admission.
-        let options = SubmitOptions {
-            on_event: Some(Arc::new(on_event)),
-            report_check: ReportCheck::Skip,
-            ..Default::default()
-        };
+        let checked = SubmitOptions { on_event: Some(Arc::new(on_event)), ..Default::default() };
         tokio::spawn(async move {
+            let is_authorized = client.is_authorized(&package);
             let package = SignedPackage::new(core, &package, extrinsics);
-            sender.send_replace(match client.submit(&package, options).await {
+            let submit = async {
+                // The check runs the package's program here, so a caller without an authorized key
+                // gets it only after a receipt.
+                if !is_authorized {
+                    let report_check = ReportCheck::Skip;
+                    client
+                        .submit(&package, SubmitOptions { report_check, ..checked.clone() })
+                        .await?;
+                }
+                client.submit(&package, checked).await
+            };
+            sender.send_replace(match submit.await {
                 Ok(receipt) => PackageState::Available(Arc::new(receipt)),
                 Err(error) => PackageState::Failed(error.into()),
             });

@@ -62,6 +62,9 @@ pub struct Args {
     /// Rebuild from the assurers' shards, even if a guarantor still has the whole data
     #[arg(long, conflicts_with = "url")]
     from_shards: bool,
+    /// Also fetch a package that is known not to be certified
+    #[arg(long)]
+    allow_uncertified: bool,
     #[command(flatten)]
     archive: ArchiveArg,
 }
@@ -111,6 +114,14 @@ pub async fn run(command: Command) -> Result<Report> {
                 client.find_package(&guarantee).map(Ok),
                 check_certified.map(Ok)
             )?;
+            ensure!(
+                is_certified != Some(false) || args.allow_uncertified,
+                "the package is not certified, so its builder may replace it; to read it anyway, \
+                 pass --allow-uncertified"
+            );
+            if is_certified.is_none() {
+                tracing::warn!("too few validators confirm that the package is certified");
+            }
             write_output(&args.output, &contents)?;
 
             let report = Report::from_guarantee(client.parameters(), &guarantee)

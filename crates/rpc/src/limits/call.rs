@@ -1,16 +1,19 @@
 //! Charges each call to its client before the method runs, and until the response is sent.
 
-use std::sync::Arc;
+use std::{future::ready, sync::Arc};
 
 use jsonrpsee::{
     Extensions, MethodResponse,
-    core::middleware::{Batch, BatchEntry, Notification, RpcServiceT},
+    core::middleware::{Batch, BatchEntry, BatchEntryErr, Notification, RpcServiceT},
     types::{Id, Request},
 };
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
-use super::{Account, MAX_MESSAGE_LEN, Reservation, SUBMISSIONS, UnsentResponses};
+use super::{
+    Account, MAX_MESSAGE_LEN, Reservation, RunningCalls, SUBMISSIONS, UnsentResponses,
+    running_calls::RunningCall,
+};
 use crate::{error::Error, submissions::MAX_SUBMISSION_COUNT};
 
 /// The memory that one call, or one batch, holds.
@@ -59,12 +62,14 @@ pub struct Admission<S> {
     pub service: S,
     pub account: Arc<Account>,
     pub responses: UnsentResponses,
+    pub calls: RunningCalls,
 }
 
 impl<S> Admission<S> {
-    fn admit(&self, requests: &mut [&mut Request]) -> Result<Arc<Call>, Error> {
-        requests.iter().try_for_each(|_| self.account.admit_call())?;
+    fn admit(&self, requests: &mut [&mut Request]) -> Result<(Arc<Call>, RunningCall), Error> {
         let len = requests.iter().map(|request| measure_request(request)).sum();
+        let running_call = self.calls.start_call(&self.account, len)?;
+        requests.iter().try_for_each(|_| self.account.admit_call())?;
         let call = Arc::new(Call {
             account: self.account.clone(),
             is_batch: requests.len() > 1,
@@ -72,7 +77,7 @@ impl<S> Admission<S> {
             read: OnceCell::new(),
         });
         requests.iter_mut().for_each(|request| _ = request.extensions.insert(call.clone()));
-        Ok(call)
+        Ok((call, running_call))
     }
 }
 
@@ -84,11 +89,14 @@ fn measure_request(request: &Request) -> usize {
 
 /// Runs an admitted call, and keeps its memory reserved until its response is sent.
 async fn run_call(
-    admission: Result<(Arc<Call>, impl Future<Output = MethodResponse>), MethodResponse>,
+    admission: Result<
+        ((Arc<Call>, RunningCall), impl Future<Output = MethodResponse>),
+        MethodResponse,
+    >,
     responses: UnsentResponses,
 ) -> MethodResponse {
     let (call, response) = match admission {
-        Ok((call, method)) => (call, method.await),
+        Ok(((call, _running_call), method)) => (call, method.await),
         Err(refusal) => return refusal,
     };
     // A subscription has sent its own response by now.
@@ -105,7 +113,7 @@ where
 {
     type MethodResponse = MethodResponse;
     type BatchResponse = MethodResponse;
-    type NotificationResponse = S::NotificationResponse;
+    type NotificationResponse = MethodResponse;
 
     fn call<'a>(
         &self,
@@ -119,6 +127,11 @@ where
     }
 
     fn batch<'a>(&self, mut batch: Batch<'a>) -> impl Future<Output = MethodResponse> + Send + 'a {
+        for entry in
+            batch.iter_mut().filter(|entry| matches!(entry, Ok(BatchEntry::Notification(_))))
+        {
+            *entry = Err(BatchEntryErr::new(Id::Null, Error::MissingId.into()));
+        }
         let mut requests: Vec<_> = (batch.iter_mut())
             .filter_map(|entry| match entry {
                 Ok(BatchEntry::Call(request)) => Some(request),
@@ -132,11 +145,11 @@ where
         run_call(admission, self.responses.clone())
     }
 
-    /// `jsonrpsee` runs no method for a notification.
+    /// Every method has a result or an error that its caller needs, so a notification is refused.
     fn notification<'a>(
         &self,
-        notification: Notification<'a>,
+        _notification: Notification<'a>,
     ) -> impl Future<Output = Self::NotificationResponse> + Send + 'a {
-        self.service.notification(notification)
+        ready(MethodResponse::error(Id::Null, Error::MissingId))
     }
 }

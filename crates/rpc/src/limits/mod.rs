@@ -5,6 +5,7 @@
 
 mod body;
 mod call;
+mod running_calls;
 mod socket;
 
 use std::{
@@ -29,6 +30,7 @@ use tokio::{
 pub use self::{
     body::{discard_input, receive_body, wait_for_eviction},
     call::{Admission, Call},
+    running_calls::RunningCalls,
     socket::{MeteredSocket, UnsentResponses},
 };
 use crate::error::Error;
@@ -43,8 +45,10 @@ const MAX_CONNECTIONS_PER_HOST: usize = MAX_RPC_SESSIONS as usize / 2;
 const MAX_MESSAGE_LEN: usize = 20 << 20;
 const MAX_BATCH_LEN: u32 = 16;
 const MAX_SUBSCRIPTIONS_PER_CONNECTION: u32 = 64;
-/// Running calls of a WebSocket connection, and also the messages that wait for its reader.
-const MESSAGE_QUEUE_LEN: u32 = 16;
+/// A chain of the default depth, and a fallback for each of its blocks.
+const MAX_RUNNING_CALLS: usize = 32;
+/// The messages that wait for a WebSocket's reader. `jsonrpsee` reads no frame while as many calls run.
+const MESSAGE_QUEUE_LEN: u32 = MAX_RUNNING_CALLS as u32 + 1;
 /// `jsonrpsee` counts only a complete message or a pong as activity, and neither a ping nor a pong
 /// can pass a message in transfer. So this covers one message, and a ping interval on either side.
 const WEBSOCKET_TIMEOUT: Duration = socket::WRITE_TIMEOUT.saturating_add(Duration::from_secs(60));

@@ -16,7 +16,7 @@ use tokio::{
     time::{Sleep, sleep},
 };
 
-use super::{Account, MAX_MESSAGE_LEN, Reservation};
+use super::{Account, MAX_MESSAGE_LEN, Reservation, RunningCalls};
 
 /// The time that a client has to receive one message. The largest needs 1.4 Mbit/s.
 pub(super) const WRITE_TIMEOUT: Duration = Duration::from_secs(120);
@@ -57,6 +57,8 @@ pub struct MeteredSocket<S> {
     socket: S,
     account: Arc<Account>,
     responses: UnsentResponses,
+    /// The calls that keep what was read.
+    pub calls: RunningCalls,
     /// Bytes written since the last flush, which ends each message.
     unflushed_len: usize,
     /// Runs from the first write of a message that had to wait, until the flush.
@@ -81,6 +83,7 @@ impl<S> MeteredSocket<S> {
             account,
             eviction_timeout: None,
             responses,
+            calls: RunningCalls::default(),
             unflushed_len: 0,
             write_timeout: None,
             read_ahead_len: 0,
@@ -110,17 +113,19 @@ impl<S: AsyncRead + Unpin> AsyncRead for MeteredSocket<S> {
         context: &mut Context,
         buffer: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
-        if self.write_timeout.is_none() {
-            return Pin::new(&mut self.socket).poll_read(context, buffer);
-        }
+        let is_write_waiting = self.write_timeout.is_some();
         // Even the response to a refused or malformed request repeats its `id`, of any length.
-        if self.read_ahead_len > MAX_MESSAGE_LEN {
+        if is_write_waiting && self.read_ahead_len > MAX_MESSAGE_LEN {
             self.read_waker = Some(context.waker().clone());
             return Poll::Pending;
         }
         let previous_len = buffer.filled().len();
         ready!(Pin::new(&mut self.socket).poll_read(context, buffer))?;
-        self.read_ahead_len += buffer.filled().len() - previous_len;
+        let read_len = buffer.filled().len() - previous_len;
+        self.calls.record_read(read_len);
+        if is_write_waiting {
+            self.read_ahead_len += read_len;
+        }
         Poll::Ready(Ok(()))
     }
 }

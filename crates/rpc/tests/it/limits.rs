@@ -8,6 +8,7 @@ use coreguard_protocol::{Parameters, SEGMENT_LEN, SegmentTreeRoot};
 use coreguard_rpc::Server;
 use futures::future::{join_all, try_join_all};
 use jam_std_common::RpcClient;
+use jam_types::AnyBytes;
 use jsonrpsee::{types::error::SERVER_IS_BUSY_CODE, ws_client::WsClientBuilder};
 use serde_json::{Value, json};
 use tokio::{
@@ -161,4 +162,39 @@ async fn subscription_from_an_expired_slot_ends_with_an_error() {
     let call = build_call("coreguard_subscribePackages", json!([{"cores": [0], "from_slot": 1}]));
     stream.write_all(&encode_frame(&format!("{:126}", call.to_string()))).await.unwrap();
     read_until(&mut stream, r#""error":"the cursor is at anchor slot 1, but retention"#).await;
+}
+
+/// Returns the frame of a submission that stays pending, with `padding_len` spaces after the call.
+fn encode_pending_call(test: &TestNetwork, padding_len: usize) -> Vec<u8> {
+    let package = test.sign_package(0, &build_file(1), &get_builder_key());
+    let params = json!([0, AnyBytes(package.encoded.clone()), encode_extrinsics(&package)]);
+    let text = build_call("coreguard_submitAndWait", params).to_string() + &" ".repeat(padding_len);
+    [&[0x81, 0xff], &(text.len() as u64).to_be_bytes()[..], &[0; 4], text.as_bytes()].concat()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn call_beyond_the_running_ones_of_a_websocket_is_refused() {
+    let test = TestNetwork::start_first(build_parameters(), 1).await;
+    let mut stream = open_websocket(&test.servers[0]).await;
+    stream.write_all(&encode_pending_call(&test, 1 << 16).repeat(33)).await.unwrap();
+    read_until(&mut stream, "the limit of 32 running calls").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn whitespace_of_running_calls_counts_as_request_bytes() {
+    let test = TestNetwork::start_first(build_parameters(), 1).await;
+    let mut stream = open_websocket(&test.servers[0]).await;
+    stream.write_all(&encode_pending_call(&test, 19 << 20).repeat(5)).await.unwrap();
+    read_until(&mut stream, "bytes of unanswered requests").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn call_without_an_id_is_refused_also_in_a_batch() {
+    let test = TestNetwork::start_first(build_parameters(), 1).await;
+    let mut stream = open_websocket(&test.servers[0]).await;
+    let notification = json!({"jsonrpc": "2.0", "method": "syncState"});
+    for message in [notification.clone(), json!([notification])] {
+        stream.write_all(&encode_frame(&format!("{:200}", message.to_string()))).await.unwrap();
+        read_until(&mut stream, "the call has no valid id").await;
+    }
 }
