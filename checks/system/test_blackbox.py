@@ -17,22 +17,22 @@ RELEASES = (REPOSITORY / "checks/releases.txt").read_text().split()
 pytestmark = [pytest.mark.blackbox, pytest.mark.timeout(1800)]
 
 
-def mark_for_ci(values, ci_value):
-    return [pytest.param(each, marks=[pytest.mark.ci] * (each == ci_value)) for each in values]
+def mark_for_ci(values, ci_values):
+    return [pytest.param(each, marks=[pytest.mark.ci] * (each in ci_values)) for each in values]
 
 
 def run_python(*arguments):
     return subprocess.run([sys.executable, *arguments], cwd=REPOSITORY / "checks").returncode
 
 
-@pytest.mark.parametrize("name", mark_for_ci(PROFILE_NAMES, CI_PROFILE))
+@pytest.mark.parametrize("name", mark_for_ci(PROFILE_NAMES, [CI_PROFILE]))
 def test_profile(name):
     if PROFILES[name].has_namespaces and os.geteuid() != 0:
         pytest.skip("needs root, for network and mount namespaces")
     assert run_python("-m", "blackbox", BINARY, name, "--seed", SEED) == 0
 
 
-@pytest.mark.parametrize("release", mark_for_ci(RELEASES, RELEASES[-1]))
+@pytest.mark.parametrize("release", mark_for_ci(RELEASES, RELEASES[-2:]))
 def test_upgrade(release):
     options = ["--seed", SEED, "--previous-binary", get_release_binary(release)]
     assert run_python("-m", "blackbox", BINARY, "upgrade", *options) == 0
@@ -40,7 +40,7 @@ def test_upgrade(release):
 
 @pytest.mark.parametrize("name", ["upgrade-guide", "upgrade-expiry"])
 def test_upgrade_by_the_guide(name):
-    options = ["--seed", SEED, "--previous-binary", get_release_binary(RELEASES[-1])]
+    options = ["--seed", SEED, "--previous-binary", get_release_binary("7ca1b54f")]
     assert run_python("-m", "blackbox", BINARY, name, *options) == 0
 
 
