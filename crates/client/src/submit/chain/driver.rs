@@ -11,7 +11,7 @@ use std::{
 use coreguard_protocol::{CoreIndex, RootIdentifier, Slot, VerifiedReceipt, WorkPackageHash};
 use futures::{
     FutureExt, StreamExt,
-    future::{AbortHandle, Aborted, BoxFuture, abortable},
+    future::{AbortHandle, Aborted, BoxFuture, RemoteHandle, abortable},
     stream::FuturesUnordered,
 };
 use tokio::{
@@ -44,6 +44,8 @@ struct IssuedPackage {
     core: CoreIndex,
     issue_time: Instant,
     computation: Computation,
+    /// Dropping it removes the computation from `Driver::computations`.
+    _computation_handle: RemoteHandle<()>,
     abort_handle: AbortHandle,
     is_paused: watch::Sender<bool>,
     result: Option<Result<VerifiedReceipt, SubmitError>>,
@@ -61,6 +63,9 @@ pub(super) struct Driver {
     /// The packages of the last confirmed block, whose computations its child may need.
     confirmed_packages: Packages,
     submissions: FuturesUnordered<BoxFuture<'static, Result<PackageEnd, Aborted>>>,
+    /// Polls the computation of each [`IssuedPackage`], also after its submission has ended. Unpolled, it
+    /// would keep the downloads, memory and locks that it has claimed.
+    computations: FuturesUnordered<BoxFuture<'static, ()>>,
     /// At most one search for another core, with the stall that started it.
     replacements: FuturesUnordered<BoxFuture<'static, (Stall, Option<CoreIndex>)>>,
     /// The cores that have refused a package in this rotation. If all have, the whole network is busy,
@@ -83,6 +88,7 @@ impl Driver {
             blocks: VecDeque::new(),
             confirmed_packages: Packages::new(),
             submissions: FuturesUnordered::new(),
+            computations: FuturesUnordered::new(),
             replacements: FuturesUnordered::new(),
             refusing_cores: BTreeSet::new(),
             slow_cores: BTreeSet::new(),
@@ -104,6 +110,7 @@ impl Driver {
                 biased;
                 Some(event) = self.event_receiver.recv() => self.handle_event(event),
                 Some(end) = self.submissions.next() => end.into_iter().for_each(|end| self.handle_end(end)),
+                Some(()) = self.computations.next() => {}
                 Some((stall, core)) = self.replacements.next() => self.handle_replacement(stall, core),
                 started = &mut rotation => {
                     self.handle_rotation(started);
@@ -184,10 +191,13 @@ impl Driver {
         let (submission, abort_handle) =
             abortable(submission.map(move |result| (block_index, package_hash, result)));
         self.submissions.push(submission.boxed());
+        let (polling, computation_handle) = computation.clone().map(drop).remote_handle();
+        self.computations.push(polling.boxed());
         let issued = IssuedPackage {
             core,
             issue_time: Instant::now(),
             computation,
+            _computation_handle: computation_handle,
             abort_handle,
             is_paused: pause_sender,
             result: None,
@@ -205,10 +215,7 @@ impl Driver {
             link => link.is_some(),
         };
         let parents = parents.iter().filter(|(hash, _)| may_be_named(**hash));
-        let mut computations =
-            Vec::from_iter(parents.map(|(_, parent)| parent.computation.clone()));
-        computations.sort_by_key(|computation| computation.peek().is_none());
-        computations
+        parents.map(|(_, parent)| parent.computation.clone()).collect()
     }
 
     fn handle_end(&mut self, (block_index, hash, result): PackageEnd) {

@@ -15,8 +15,9 @@ use coreguard_protocol::{
     CoreIndex, RootIdentifier, SegmentTreeRoot, VerifiedReceipt, WorkPackageHash, messages::Stage,
 };
 use futures::{
-    FutureExt,
+    FutureExt, StreamExt,
     future::{self, BoxFuture},
+    stream::FuturesUnordered,
 };
 use parking_lot::Mutex;
 use tokio::{
@@ -39,7 +40,8 @@ const GUARANTEED_PROBE_DELAY: Duration = Duration::from_secs(1);
 /// bundle that reaches the second through the third, across regions.
 const MIN_COSIGNATURE_TIMEOUT: Duration = Duration::from_millis(400);
 
-/// The builder's own computation of a package, which its children use too.
+/// The builder's own computation of a package, which its children use too. It may have claimed a download or
+/// a lock that others wait for, so whoever holds it must keep polling it.
 pub(super) type Computation = future::Shared<BoxFuture<'static, Expected>>;
 
 /// What a running package reports.
@@ -249,12 +251,13 @@ impl PackageTask {
 
 /// Returns the exports that `link` names. If it is a package hash, `parents` has only that package.
 async fn find_exports(link: RootIdentifier, parents: Vec<Computation>) -> Option<Exports> {
-    for parent in parents {
+    let mut parents = FuturesUnordered::from_iter(parents);
+    while let Some(parent) = parents.next().await {
         let is_named = |exports: &Exports| match link {
             RootIdentifier::Direct(root) => root.0 == exports.root(),
             RootIdentifier::Indirect(_) => true,
         };
-        if let Some(exports) = parent.await.into_exports().filter(is_named) {
+        if let Some(exports) = parent.into_exports().filter(is_named) {
             return Some(exports);
         }
     }
