@@ -306,8 +306,8 @@ impl ReceiveHalf {
                     self.partial.is_empty().then_some(None).ok_or(Error::UnexpectedEnd),
                 );
             }
-            if chunks[0].len() == len {
-                self.charge_request(len);
+            // A slice keeps its whole buffer allocated, so a charged read copies it.
+            if chunks[0].len() == len && !self.is_charging {
                 return Poll::Ready(Ok(chunks.pop()));
             }
             self.grow_partial(self.partial.len() + read_len, len);
@@ -329,15 +329,9 @@ impl ReceiveHalf {
         } else if old_capacity < min_len {
             // Announcing a length costs a peer nothing, so it must not use up the buffer limit.
             let capacity = (2 * old_capacity).clamp(min_len, len);
-            self.charge_request(capacity - old_capacity);
+            self.engine.lock().charge_request(self.key, capacity - old_capacity);
             let old = std::mem::replace(&mut self.partial, BytesMut::with_capacity(capacity));
             self.partial.extend_from_slice(&old);
-        }
-    }
-
-    fn charge_request(&self, len: usize) {
-        if self.is_charging {
-            self.engine.lock().charge_request(self.key, len);
         }
     }
 }

@@ -10,6 +10,11 @@ use super::{ConnectionKey, Engine, StreamKey, connection::CloseReason, get_now};
 
 /// Datagrams are charged whole, so reads are credited with an allowance for packet overhead.
 const OVERHEAD_DIVISOR: usize = 16;
+/// What a buffered frame of a non-validator costs at least: its entries in quinn or in `Reassembly`.
+const MIN_FRAME_BYTES: usize = 128;
+/// What a stream of a non-validator costs besides its data: its state here and in quinn, and the task
+/// of its handler.
+pub(super) const STREAM_BYTES: usize = 8 << 10;
 /// How long a stream that no caller holds, and no caller's timeout covers, may make no progress.
 const UNOWNED_STREAM_TIMEOUT: Duration = Duration::from_secs(30);
 /// A busy client always has some request in progress, which must not make it rank as stalled.
@@ -62,6 +67,10 @@ impl Engine {
         let old_count = std::mem::replace(&mut connection.account.stream_frame_count, frame_count);
         // quinn also counts the frames that a closed connection discards.
         if frame_count != old_count && connection.error.is_none() {
+            let len = match connection.account.is_non_validator {
+                true => len.max((frame_count - old_count) as usize * MIN_FRAME_BYTES),
+                false => len,
+            };
             self.update_account(key, |account| account.unread_bytes += len);
             self.enforce_buffer_limit(key, now);
         }
@@ -73,6 +82,17 @@ impl Engine {
         self.update_account(key, |account| {
             account.unread_bytes -= credit.min(account.unread_bytes)
         });
+    }
+
+    /// Credits the error of a non-validator's estimate, if all its streams have been read to their end.
+    pub(super) fn settle_unread(&mut self, key: ConnectionKey) {
+        let connection = &self.connections[key];
+        if connection.account.is_non_validator
+            && !connection.has_deferred_streams
+            && connection.streams.iter().all(|&(_, key)| self.streams[key].receive.has_ended())
+        {
+            self.credit_unread(key, usize::MAX);
+        }
     }
 
     /// Charges `len` bytes that a dropped stream still has to deliver.

@@ -10,7 +10,6 @@ use std::{
 };
 
 use arrayvec::ArrayVec;
-use bytes::BytesMut;
 use parking_lot::{Mutex, MutexGuard};
 use quinn::{
     AsyncUdpSocket, UdpPoller,
@@ -20,7 +19,9 @@ use quinn_proto::Transmit;
 use tokio::time::{Sleep, sleep_until};
 use tokio_util::sync::DropGuard;
 
-use super::{ConnectionKey, Engine, EngineHandle, events::Datagram, get_now};
+use super::{
+    ConnectionKey, Engine, EngineHandle, events::Datagram, get_now, shared_buffers::SharedBuffers,
+};
 use crate::batch::is_batch_datagram;
 
 /// The most that one system call carries with segmentation offload, less IP and UDP headers.
@@ -35,6 +36,7 @@ struct Driver {
     poller: Pin<Box<dyn UdpPoller>>,
     timer: Pin<Box<Sleep>>,
     receive_buffers: Vec<u8>,
+    shared_buffers: SharedBuffers,
     send_buffer: Vec<u8>,
     /// A batch in `send_buffer` that the socket has not accepted yet.
     unsent: Option<Transmit>,
@@ -63,6 +65,7 @@ pub(crate) fn run_driver(
             socket,
             timer: Box::pin(sleep_until(get_now().into())),
             receive_buffers: vec![0; RECEIVE_BUFFER_LEN * RECEIVE_BUFFER_COUNT],
+            shared_buffers: SharedBuffers::default(),
             send_buffer: Vec::new(),
             unsent: None,
         };
@@ -179,7 +182,8 @@ impl Driver {
             for batches in batches.chunk_by_mut(|(left, _), (right, _)| left.addr == right.addr) {
                 // Empty datagrams count too, so that a flood of them cannot hold the executor.
                 received_bytes +=
-                    deliver_batches(&*self.socket, engine, batches, now) + 64 * batches.len();
+                    deliver_batches(&*self.socket, engine, &mut self.shared_buffers, batches, now)
+                        + 64 * batches.len();
             }
             engine.finish_reception(now);
         }
@@ -295,10 +299,11 @@ fn get_batch_packets(socket: &dyn AsyncUdpSocket, mtu: u16) -> usize {
 }
 
 /// Passes the datagrams of one sender to the engine, and returns their total length. QUIC's share one
-/// allocation also if the network adapter has not merged them.
+/// allocation of `shared_buffers`, also if the network adapter has not merged them.
 fn deliver_batches(
     socket: &dyn AsyncUdpSocket,
     engine: &mut Engine,
+    shared_buffers: &mut SharedBuffers,
     batches: &mut [(&RecvMeta, &mut [u8])],
     now: Instant,
 ) -> usize {
@@ -308,15 +313,18 @@ fn deliver_batches(
     let quic_datagrams = (batches.iter())
         .flat_map(|(meta, batch)| batch.chunks(meta.stride.max(1)))
         .filter(|datagram| !is_batch_datagram(datagram));
-    let mut copies = BytesMut::with_capacity(quic_datagrams.clone().map(<[u8]>::len).sum());
-    quic_datagrams.for_each(|datagram| copies.extend_from_slice(datagram));
+    let mut copies = shared_buffers.try_concatenate(quic_datagrams);
     for (meta, batch) in batches {
         for original in batch.chunks_mut(meta.stride.max(1)) {
             if is_batch_datagram(original) {
                 engine.handle_batch_datagram(original, now);
                 continue;
             }
-            let datagram = Datagram { meta, original, copy: copies.split_to(original.len()) };
+            let copy = match &mut copies {
+                Some(copies) => copies.split_to(original.len()),
+                None => original[..].into(),
+            };
+            let datagram = Datagram { meta, original, copy };
             let mut reply = Vec::new();
             if let Some(transmit) = engine.handle_datagram(datagram, &mut reply, now) {
                 // The peer repeats its datagram if this stateless reply is dropped.

@@ -21,6 +21,7 @@ mod reassembly;
 mod rebinding;
 mod receiving;
 mod sending;
+mod shared_buffers;
 mod streams;
 
 use std::{

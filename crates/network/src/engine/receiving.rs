@@ -42,6 +42,10 @@ impl ReceiveState {
         wake(&mut self.waker);
     }
 
+    pub fn has_ended(&self) -> bool {
+        self.outcome.is_some()
+    }
+
     /// Returns the result of a read that has found `len` bytes.
     fn get_read_result(&self, len: usize) -> Poll<Result<usize>> {
         match (len, &self.outcome, &self.failure) {
@@ -135,8 +139,11 @@ impl Engine {
                 has_credit_to_send = true;
             }
         }
-        let poll = state.get_read_result(len);
+        let (poll, has_ended) = (state.get_read_result(len), state.has_ended());
         self.credit_unread(connection_key, len);
+        if has_ended {
+            self.settle_unread(connection_key);
+        }
         self.connections[connection_key].is_over_limit |= is_over_limit;
         if is_over_limit || has_credit_to_send {
             self.mark_dirty(connection_key);

@@ -11,6 +11,7 @@ use tokio_util::sync::CancellationToken;
 use super::{
     ConnectionKey, Engine, StreamKey,
     batch_streams::is_batch_stream,
+    buffers::STREAM_BYTES,
     get_now,
     receiving::{Chunks, ReceiveState},
     sending::SendState,
@@ -298,18 +299,19 @@ impl Engine {
         if self.connections[connection_key].error.is_some() {
             return;
         }
-        let max_streams = match self.non_validators.contains(&connection_key) {
+        let is_non_validator = self.non_validators.contains(&connection_key);
+        let max_streams = match is_non_validator {
             true => self.settings.get_config().non_validator_limits.max_streams,
             false => MAX_VALIDATOR_STREAMS,
         };
-        loop {
-            let is_full = self.has_held_streams(connection_key, max_streams as usize);
+        // Until quinn has no further stream, the end of one must not credit the others' data.
+        self.connections[connection_key].has_deferred_streams = true;
+        while !self.has_held_streams(connection_key, max_streams as usize) {
             let connection = &mut self.connections[connection_key];
-            connection.has_deferred_streams = is_full;
-            if is_full {
+            let Some(id) = connection.quic.streams().accept(Dir::Bi) else {
+                connection.has_deferred_streams = false;
                 break;
-            }
-            let Some(id) = connection.quic.streams().accept(Dir::Bi) else { break };
+            };
             // The event of a deferred stream has found no stream.
             let stop_code = connection.quic.send_stream(id).stopped();
             let key = self.insert_stream(connection_key, id, TrafficClass::Reads, None, now);
@@ -317,6 +319,14 @@ impl Engine {
                 self.handle_stop(key, code.into());
             }
             self.start_unowned_timeout(key);
+            if is_non_validator {
+                self.charge_request(key, STREAM_BYTES);
+                // The charge may have evicted the connection.
+                if self.connections[connection_key].error.is_some() {
+                    self.connections[connection_key].has_deferred_streams = false;
+                    return;
+                }
+            }
             self.read_kind(key);
         }
         let connection = &mut self.connections[connection_key];
