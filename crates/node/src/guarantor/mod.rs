@@ -173,17 +173,20 @@ impl Guarantor {
         call.reply(&self.jobs.measure_load(builder, max_age)).await
     }
 
-    /// Checks `package` and returns its job. Admitting the same package again costs nothing.
+    /// Checks `package` and returns its job. Admitting the same package again costs nothing, and does
+    /// not call `on_creation`.
     async fn admit(
         &self,
         core: CoreIndex,
         package: Package,
         origin: Origin,
+        on_creation: impl FnOnce(),
     ) -> Result<Arc<Job>, Refusal> {
         let checked = self.admission.check_package(core, package, origin).await?;
         self.jobs.get_or_try_insert(checked.get_job_key(), |jobs| {
             let job = Arc::new(self.admission.create_job(checked, jobs)?);
             self.driver.spawn_job(job.clone());
+            on_creation();
             Ok(job)
         })
     }

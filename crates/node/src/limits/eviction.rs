@@ -53,6 +53,16 @@ impl Transfer {
         (!self.eviction.is_cancelled()).then_some(pace.transferred_len)
     }
 
+    /// Returns the bytes that were transferred since the request got its memory.
+    pub fn get_transferred_len(&self) -> usize {
+        self.pace.lock().as_ref().map_or(0, |pace| pace.transferred_len)
+    }
+
+    /// Makes the request end as `Overloaded`.
+    pub fn evict(&self) {
+        self.eviction.cancel();
+    }
+
     /// Returns when the request must drop its [`EvictablePermit`].
     pub async fn wait_for_eviction(&self) {
         self.eviction.cancelled().await;
@@ -145,7 +155,7 @@ impl EvictingBudget {
             if len == 0 {
                 break;
             }
-            holder.transfer.eviction.cancel();
+            holder.transfer.evict();
             len = len.saturating_sub(holder.len);
         }
     }

@@ -22,6 +22,8 @@ const MAX_INLINE_VERIFIED_LEN: usize = 32 << 10;
 const MAX_RUN_COUNT: usize = 1 << 14;
 /// A forwarder may be faulty, so it must leave enough runs for another sender to fill each of its gaps.
 const MAX_FORWARDED_RUN_COUNT: usize = MAX_RUN_COUNT / 4;
+/// What a queued part is charged at least. It covers the entries of its queues and its allocation.
+pub const MIN_PART_COST: usize = 1 << 10;
 
 enum Stage {
     Arriving(Box<BundlePrefix>),
@@ -156,6 +158,10 @@ impl<'a> BundleWriter<'a> {
     /// Inserts a message from [`BundleReader::read_part`], and returns whether it had missing bytes.
     pub fn insert_part(&self, mut part: Bytes) -> Result<bool, Reason> {
         let offset = part.try_get_u32_le().map_err(|_| Reason::Malformed)?;
+        // It would restart the stream's timeout.
+        if part.is_empty() {
+            return Err(Reason::Malformed);
+        }
         self.insert(offset as usize, &part)
     }
 
@@ -266,6 +272,13 @@ impl BundleReader {
         self.position += len;
         Ok(Some(output))
     }
+}
+
+/// Returns `part` for a queue, and the bytes to charge for it. A short part may be a slice that keeps
+/// a longer buffer allocated, so it is copied.
+pub fn detach_part(part: Bytes) -> (Bytes, usize) {
+    let len = part.len().saturating_sub(size_of::<u32>());
+    (if len < PART_LEN { Bytes::copy_from_slice(&part) } else { part }, len.max(MIN_PART_COST))
 }
 
 /// Receives the next message of a stream that carries a bundle in parts.

@@ -8,23 +8,24 @@ use std::{future::pending, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use coreguard_network::{CANCELLED, ReceiveHalf, SendHalf, TrafficClass};
-use coreguard_protocol::{Reason, ValIndex, codec, messages::kind};
+use coreguard_protocol::{Reason, ValIndex, WorkPackageHash, codec, messages::kind};
 use coreguard_request::{methods::ResumeShare, start_call};
 use futures::FutureExt;
 use tokio::{
     sync::{Mutex, mpsc},
-    time::{sleep, timeout_at},
+    time::{sleep, timeout, timeout_at},
 };
 
 use super::{
     BundleTransfer,
-    buffer::{BundleReader, BundleWriter, receive_part},
+    buffer::{BundleReader, BundleWriter, detach_part, receive_part},
     sharing::{CHAIN_CLASS, is_still_read, wait_until_supplied},
 };
 use crate::{
     guarantor::handle::Job,
+    limits::MemoryPermit,
     request::{Request, RequestError},
-    timing::{CHAIN_CHECK_INTERVAL, LEN_ANNOUNCEMENT_INTERVAL},
+    timing::{CHAIN_CHECK_INTERVAL, JOB_ARRIVAL_TIMEOUT, LEN_ANNOUNCEMENT_INTERVAL},
 };
 
 /// While the upload lasts, a second copy takes the lead's uplink from the middle of the chain. So
@@ -32,9 +33,12 @@ use crate::{
 const MAX_CHAIN_SLOWDOWN: usize = 3;
 /// If this many parts from the lead do not overtake the chain, the middle is not the bottleneck.
 const MAX_PROBED_PART_COUNT: usize = 8;
+/// What a stream of forwarded parts is charged while it waits for a source. Such streams then take at
+/// most a quarter of those that their connection allows.
+const WAITING_STREAM_COST: usize = super::EARLY_PART_BYTES_PER_PEER / 64;
 
-/// The parts that the middle of a chain forwards, and `None` after the last.
-pub type ChainedParts = mpsc::Receiver<Option<Bytes>>;
+/// Passes a source the parts that the middle of a chain forwards, and `None` after the last.
+pub type PartReader = mpsc::Sender<Option<Bytes>>;
 /// The lead's reader for the end of a chain. The lock admits one request at a time.
 pub type DirectReader = Mutex<BundleReader>;
 
@@ -66,31 +70,60 @@ impl BundleTransfer {
         });
     }
 
-    /// Passes the parts that `middle` forwards on `request` to the share that the lead has sent.
+    /// Passes the parts that a co-guarantor forwards on `request` to a source of `package_hash`.
+    ///
+    /// A client can cause such a stream without that source. Unread, its bytes would use up the flow
+    /// control window of the connection, so they are read at once, or the stream is refused.
     pub(super) async fn receive_forwarded_parts(
-        job: &Job,
-        middle: ValIndex,
+        &self,
+        package_hash: WorkPackageHash,
         request: &mut Request,
     ) -> Result<(), RequestError> {
-        let (sender, parts) = mpsc::channel(1);
-        job.assembly.chained_parts.send_modify(|by_sender| _ = by_sender.insert(middle, parts));
-        let pass_parts = async {
-            loop {
-                let part = receive_part(&mut request.receiver).await?;
-                let is_last = part.is_none();
-                if sender.send(part).await.is_err() || is_last {
-                    return Ok::<_, RequestError>(());
-                }
-            }
+        let (peer, mut early_parts) = (request.peer, Vec::new());
+        let find_reader = async {
+            let (job, middle) = self.jobs.find_shared_job(package_hash, peer).await?;
+            let reader = timeout(JOB_ARRIVAL_TIMEOUT, take_part_reader(&job, middle)).await?;
+            Ok::<_, RequestError>(reader)
         };
-        tokio::select! {
+        let reader = tokio::select! {
             biased;
-            result = pass_parts => result?,
-            () = job.wait_until(|state| !state.is_receiving()) => {}
+            reader = find_reader => reader?,
+            Err(error) = self.receive_early_parts(request, &mut early_parts) => return Err(error),
+        };
+        let mut early_parts = early_parts.into_iter();
+        // The source drops its receiver when it ends.
+        while let Some(reader) = &reader {
+            let part = match early_parts.next() {
+                Some((part, _memory)) => Some(part),
+                None => tokio::select! {
+                    biased;
+                    part = receive_part(&mut request.receiver) => part?,
+                    () = reader.closed() => break,
+                },
+            };
+            let is_last = part.is_none();
+            if reader.send(part).await.is_err() || is_last {
+                break;
+            }
         }
         request.receiver.stop(CANCELLED);
         request.sender.finish();
         Ok(())
+    }
+
+    /// Appends the parts on `request` to `parts`. It returns only an error, and is cancel-safe.
+    async fn receive_early_parts(
+        &self,
+        request: &mut Request,
+        parts: &mut Vec<(Bytes, MemoryPermit)>,
+    ) -> Result<(), RequestError> {
+        let charge =
+            |len| self.early_part_memory.try_acquire(request.peer, len).ok_or(Reason::Overloaded);
+        let _memory = charge(WAITING_STREAM_COST)?;
+        while let Some((part, cost)) = receive_part(&mut request.receiver).await?.map(detach_part) {
+            parts.push((part, charge(cost)?));
+        }
+        pending().await
     }
 
     /// Sends `receiver`, the end of a chain, the bytes from `position` on.
@@ -205,14 +238,37 @@ pub async fn receive_from_middle(
     middle: ValIndex,
     writer: &BundleWriter<'_>,
 ) -> Result<(), Reason> {
-    let (by_sender, mut parts) = (&job.assembly.chained_parts, None);
-    drop(by_sender.subscribe().wait_for(|by_sender| by_sender.contains_key(&middle)).await);
-    by_sender.send_modify(|by_sender| parts = by_sender.remove(&middle));
-    let mut parts = parts.ok_or(Reason::Timeout)?;
+    let (reader, mut parts) = mpsc::channel(1);
+    job.assembly.part_readers.send_modify(|readers| {
+        readers.retain(|(_, reader)| !reader.is_closed());
+        readers.push((middle, reader));
+    });
     while let Some(part) = parts.recv().await.ok_or(Reason::Timeout)? {
         writer.insert_forwarded_part(part)?;
     }
     Ok(())
+}
+
+/// Waits for a source that reads the parts from `middle`. Returns `None` once `job` needs no bundle.
+async fn take_part_reader(job: &Job, middle: ValIndex) -> Option<PartReader> {
+    let (readers, mut reader) = (&job.assembly.part_readers, None);
+    let mut updates = readers.subscribe();
+    loop {
+        readers.send_if_modified(|readers| {
+            let is_match =
+                |(index, reader): &mut (_, PartReader)| *index == middle && !reader.is_closed();
+            reader = readers.extract_if(.., is_match).next();
+            false
+        });
+        if let Some((_, reader)) = reader.take() {
+            return Some(reader);
+        }
+        tokio::select! {
+            biased;
+            () = job.wait_until(|state| !state.is_receiving()) => return None,
+            _ = updates.changed() => {}
+        }
+    }
 }
 
 /// Returns when `writer` lags the lengths on `lens` by `interval`, and is falling behind quickly or

@@ -17,7 +17,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::{
     BundleTransfer,
-    buffer::{BundleWriter, receive_part},
+    buffer::{BundleWriter, MIN_PART_COST, detach_part, receive_part},
     chaining::receive_from_middle,
     sharing::{CHAIN_CLASS, wait_until_supplied},
     source::ImportOrigin,
@@ -70,11 +70,13 @@ impl BundleTransfer {
         receiver: &mut ReceiveHalf,
         failure: &CancellationToken,
     ) -> Result<(), RequestError> {
-        let (mut queues, mut remaining_len) = (None, job.package.extrinsics_len());
-        while let Some(part) = receive_part(receiver).await? {
-            // The source's memory covers the queues only up to this length.
-            let len = part.len().saturating_sub(size_of::<u32>());
-            remaining_len = remaining_len.checked_sub(len).ok_or(Reason::Oversize)?;
+        // The source's memory covers the queues only up to this length. It allows one short part for
+        // each extrinsic.
+        let mut remaining_len =
+            job.package.extrinsics_len() + MIN_PART_COST * job.package.extrinsic_specs().count();
+        let mut queues = None;
+        while let Some((part, cost)) = receive_part(receiver).await?.map(detach_part) {
+            remaining_len = remaining_len.checked_sub(cost).ok_or(Reason::Oversize)?;
             if writer.insert_part(part.clone())? {
                 let spawn = |index| self.spawn_part_forwarding(job, index, failure.clone());
                 for queue in

@@ -14,6 +14,7 @@
 //! | `chaining` | Passes a long share from one co-guarantor to the other |
 //! | `halves` | Exchanges the parts of an upload that the builder has split |
 //! | `source` | Lets uploads and shares of one package race |
+//! | `source_limits` | Limits their number |
 //! | `buffer` | Holds the bytes of one source, which are forwarded while they arrive |
 //! | `parents` | Finds the packages that the imports name, also while those are in flight |
 //! | `offers` | Uses the parents' guarantees that the builder sends |
@@ -32,6 +33,7 @@ mod resolution;
 mod shares;
 mod sharing;
 mod source;
+mod source_limits;
 mod streams;
 mod stripes;
 mod upload;
@@ -53,8 +55,9 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use self::{
-    chaining::{ChainedParts, DirectReader},
+    chaining::{DirectReader, PartReader},
     imports::Imports,
+    source_limits::SourceLimits,
 };
 use super::{Handles, handle::Job, table::JobTable};
 use crate::{
@@ -67,6 +70,8 @@ use crate::{
 
 /// A builder and both co-guarantors that all stall their uploads leave one share for the pipeline.
 const MEMORY_SHARE_COUNT: usize = 4;
+/// The forwarded parts of one co-guarantor that may wait for their sources. It exceeds a bundle.
+const EARLY_PART_BYTES_PER_PEER: usize = 16 << 20;
 
 /// Receives and sends the bundles of admitted jobs.
 pub struct BundleTransfer {
@@ -84,6 +89,8 @@ pub struct BundleTransfer {
     upload_memory: EvictingBudget,
     /// Half a share for packages of an earlier group, which anyone can fetch and upload.
     repeated_upload_memory: EvictingBudget,
+    /// For forwarded parts (CE 245) that arrive before a source reads them.
+    early_part_memory: MemoryBudget,
 }
 
 /// Where the streams of one job find each other. It keeps no bundle alive.
@@ -98,8 +105,9 @@ pub struct Assembly {
     unverified_parents: Mutex<BTreeSet<GuaranteeKey>>,
     /// The unverified guarantees that came with the latest direct upload, until a search takes them.
     offered_parents: Mutex<Vec<ReportGuarantee>>,
-    /// By sender, until a share takes them.
-    chained_parts: watch::Sender<BTreeMap<ValIndex, ChainedParts>>,
+    source_limits: SourceLimits,
+    /// The sources that wait for a co-guarantor's forwarded parts, oldest first.
+    part_readers: watch::Sender<Vec<(ValIndex, PartReader)>>,
     /// Counts the uploads that were shared. A failed share of an earlier one is ignored.
     share_generation: AtomicU32,
     /// By the co-guarantor that may ask for it.
@@ -130,6 +138,10 @@ impl BundleTransfer {
             memory: MemoryBudget::new(memory_bytes, share_bytes),
             upload_memory: create_budget(share_bytes),
             repeated_upload_memory: create_budget(share_bytes / 2),
+            early_part_memory: MemoryBudget::new(
+                2 * EARLY_PART_BYTES_PER_PEER,
+                EARLY_PART_BYTES_PER_PEER,
+            ),
         }
     }
 

@@ -5,7 +5,10 @@ use std::sync::Arc;
 use coreguard_protocol::{BundlePrefix, Mappings, PeerId, Reason, Refusal, VerifiedBundle};
 use tokio::time::sleep_until;
 
-use super::{BundleTransfer, buffer::BundleWriter, imports::Imports, resolution::ResolvedImports};
+use super::{
+    BundleTransfer, buffer::BundleWriter, imports::Imports, resolution::ResolvedImports,
+    source_limits::SourceStream,
+};
 use crate::{
     guarantor::{handle::Job, job::JobState},
     limits::{EvictablePermit, MemoryPermit, Transfer},
@@ -43,20 +46,21 @@ impl Completion {
 
 impl BundleTransfer {
     /// Reads one source of the job's bundle, until it or another source has delivered it. Returns
-    /// whether this one did. `upload` is present if the source is not a co-guarantor.
+    /// whether this one did.
     pub(super) async fn race_source(
         &self,
         job: &Job,
-        sender: PeerId,
-        upload: Option<&Arc<Transfer>>,
+        stream: SourceStream,
         read_source: impl Future<Output = Result<(), RequestError>>,
     ) -> Result<bool, RequestError> {
         if !job.read(JobState::is_receiving) {
             return Ok(false);
         }
         let _source = job.register_source();
+        let _entry = job.assembly.source_limits.register_source(&stream, job.claim.account.1);
         let read_source = async {
-            let _memory = self.reserve_memory(job, sender, upload).await?;
+            let upload = stream.is_upload.then_some(&stream.transfer);
+            let _memory = self.reserve_memory(job, stream.sender, upload).await?;
             read_source.await
         };
         tokio::select! {

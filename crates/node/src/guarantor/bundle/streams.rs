@@ -1,18 +1,18 @@
 //! The streams that carry a bundle or a part of one. Each is tied to its job, and then passed to
-//! [`BundleTransfer`].
+//! [`BundleTransfer`](super::BundleTransfer).
 
 use std::sync::Arc;
 
 use coreguard_network::{CANCELLED, TrafficClass};
 use coreguard_protocol::{
-    CoreIndex, MAX_PACKAGE_LEN, Mappings, Package, Reason, codec,
+    CoreIndex, MAX_PACKAGE_LEN, Mappings, Package, PeerId, Reason, Refusal, codec,
     messages::{DirectHeader, MAX_SMALL_MESSAGE_LEN, MAX_STATUS_LEN, ShareHeader, SharePlan, kind},
 };
 use coreguard_request::methods::{CopyImports, ResumeShare};
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
-use super::{BundleTransfer, upload::UploadRole};
+use super::{source_limits::SourceStream, upload::UploadRole};
 use crate::{
     guarantor::{
         Guarantor,
@@ -32,8 +32,7 @@ impl Guarantor {
         request: &mut Request,
     ) -> Result<(), RequestError> {
         let (core, package, mappings) = receive_submission_header(request).await?;
-        let job = self.admit(core, package, Origin::Builder).await?;
-        self.bundles.endpoint.reserve_connection(request.peer);
+        let job = self.admit_upload(core, package, request.peer).await?;
         let Request { peer, kind, sender, receiver, transfer, .. } = request;
         let extrinsics = Mutex::new(None);
         let role = UploadRole::Lead { mappings, extrinsics: &extrinsics };
@@ -61,8 +60,7 @@ impl Guarantor {
         let DirectHeader { core, parents, aggregator, is_split } =
             request.receive(MAX_STATUS_LEN).await?;
         let package = Package::decode(&request.receive_bytes(MAX_PACKAGE_LEN).await?)?;
-        let job = self.admit(core, package, Origin::Builder).await?;
-        self.bundles.endpoint.reserve_connection(request.peer);
+        let job = self.admit_upload(core, package, request.peer).await?;
         *job.assembly.offered_parents.lock() = parents;
         *job.aggregator.lock() = aggregator;
         let Request { peer, sender, receiver, transfer, .. } = request;
@@ -90,17 +88,18 @@ impl Guarantor {
         if header.shard_count != self.chain.parameters().validator_count {
             return Err(Reason::BadMappings.into());
         }
-        let Request { peer, receiver, .. } = request;
+        let Request { peer, receiver, transfer, .. } = request;
         let bundle_len = timeout(MESSAGE_TIMEOUT, receiver.receive_len(usize::MAX)).await??;
         let start = receiver.read_exact(bundle_len.min(MAX_PACKAGE_LEN));
         let start = timeout(MESSAGE_TIMEOUT, start).await??;
         let package = Package::decode_from_bundle(&start)?;
-        let job = self.admit(header.core, package, Origin::CoGuarantor(peer.0)).await?;
+        let job = self.admit(header.core, package, Origin::CoGuarantor(peer.0), || {}).await?;
         if bundle_len > job.package.max_bundle_len() {
             return Err(Reason::Oversize.into());
         }
         let share = self.bundles.read_bundle(&job, header.mappings, &start, bundle_len, receiver);
-        let was_read = self.bundles.race_source(&job, *peer, None, share).await?;
+        let stream = SourceStream { sender: *peer, transfer: transfer.clone(), is_upload: false };
+        let was_read = self.bundles.race_source(&job, stream, share).await?;
         self.reply_with_signature(&job, request, was_read).await
     }
 
@@ -111,19 +110,19 @@ impl Guarantor {
     ) -> Result<(), RequestError> {
         let plan: SharePlan = request.receive(MAX_SMALL_MESSAGE_LEN).await?;
         let package = Package::decode(&request.receive_bytes(MAX_PACKAGE_LEN).await?)?;
-        let Request { peer, receiver, .. } = request;
-        let job = self.admit(plan.core, package, Origin::CoGuarantor(peer.0)).await?;
+        let Request { peer, receiver, transfer, .. } = request;
+        let job = self.admit(plan.core, package, Origin::CoGuarantor(peer.0), || {}).await?;
         let lead = job.assignment.find_co_guarantor(&peer.0).ok_or(Reason::Forbidden)?;
         let share = self.bundles.read_share(&job, lead, plan, receiver);
-        let was_read = self.bundles.race_source(&job, *peer, None, share).await?;
+        let stream = SourceStream { sender: *peer, transfer: transfer.clone(), is_upload: false };
+        let was_read = self.bundles.race_source(&job, stream, share).await?;
         self.reply_with_signature(&job, request, was_read).await
     }
 
     /// Serves CE 245.
     pub async fn handle_forwarded_share(&self, request: &mut Request) -> Result<(), RequestError> {
         let package_hash = request.receive(MAX_SMALL_MESSAGE_LEN).await?;
-        let (job, middle) = self.jobs.find_shared_job(package_hash, request.peer).await?;
-        BundleTransfer::receive_forwarded_parts(&job, middle, request).await
+        self.bundles.receive_forwarded_parts(package_hash, request).await
     }
 
     /// Serves CE 202.
@@ -144,6 +143,22 @@ impl Guarantor {
         let (package_hash, ids) = call.receive().await?;
         let (job, _) = self.jobs.find_shared_job(package_hash, call.request.peer).await?;
         self.bundles.send_imports(&job, &ids, call).await
+    }
+
+    /// Admits `package`, and reserves the connection of `sender` if it is the first to bring it. Anyone
+    /// can replay a package that this validator or an earlier group has admitted.
+    async fn admit_upload(
+        &self,
+        core: CoreIndex,
+        package: Package,
+        sender: PeerId,
+    ) -> Result<Arc<Job>, Refusal> {
+        let mut is_new = false;
+        let job = self.admit(core, package, Origin::Builder, || is_new = true).await?;
+        if is_new && !job.is_repeated && !job.is_retry {
+            self.bundles.endpoint.reserve_connection(sender);
+        }
+        Ok(job)
     }
 
     async fn reply_with_signature(

@@ -12,6 +12,7 @@ use super::{
     BundleTransfer,
     buffer::{BundleReader, BundleWriter},
     source::ImportOrigin,
+    source_limits::SourceStream,
 };
 use crate::{
     Milestone,
@@ -20,9 +21,6 @@ use crate::{
     request::RequestError,
     timing::MESSAGE_TIMEOUT,
 };
-
-/// Anyone who has seen a package can submit it, so concurrent uploads of one package are limited.
-const MAX_SOURCE_COUNT: usize = 6;
 
 /// What a guarantor does with an upload, besides building the bundle.
 pub enum UploadRole<'a> {
@@ -49,11 +47,6 @@ impl BundleTransfer {
         role: UploadRole<'_>,
     ) -> Result<(), RequestError> {
         let source_count = job.read(JobState::get_source_count);
-        if source_count >= MAX_SOURCE_COUNT {
-            return Err(Reason::Overloaded
-                .retry_after(self.chain.timing.overload_retry_delay)
-                .into());
-        }
         let bundle = async {
             let (mappings, extrinsics) = match role {
                 UploadRole::Lead { mappings, extrinsics } => (mappings, extrinsics),
@@ -72,7 +65,8 @@ impl BundleTransfer {
             )
             .await
         };
-        if !self.race_source(job, sender, Some(transfer), bundle.boxed()).await? {
+        let stream = SourceStream { sender, transfer: transfer.clone(), is_upload: true };
+        if !self.race_source(job, stream, bundle.boxed()).await? {
             receiver.stop(CANCELLED);
         }
         Ok(())

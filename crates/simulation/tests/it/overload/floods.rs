@@ -4,6 +4,7 @@
 
 mod heap;
 mod memory;
+mod uploads;
 
 use std::{sync::Arc, time::Duration};
 
