@@ -177,3 +177,24 @@ async fn small_replies_that_fill_the_uplink_do_not_starve_a_higher_class() {
         measure_request(&server, &peer, Request::new(TrafficClass::Critical, 100_000)).await;
     assert!(elapsed < millis(1_000), "{elapsed:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn open_streams_count_against_the_buffer_limit() {
+    let network = Network::new(1);
+    let non_validator_limits =
+        NonValidatorLimits { max_buffered_bytes: 300_000, ..Default::default() };
+    let config = EndpointConfig { non_validator_limits, ..create_config(0, Role::Validator) };
+    let server = network.start_endpoint(0, config, create_link());
+    let (client, mut streams) = (start_host(&network, 1, Role::Builder), Vec::new());
+    // Each stream is charged 8 KiB.
+    for (stream_count, connection_count) in [(30, 1), (37, 0)] {
+        while streams.len() < stream_count {
+            let stream = client.open(&get_details(&server), KIND, TrafficClass::Reads).await;
+            let mut stream = stream.unwrap();
+            stream.send("hello").await.unwrap();
+            streams.push(stream);
+        }
+        sleep(millis(500)).await;
+        assert_eq!(server.get_stats().non_validator_connections, connection_count);
+    }
+}
