@@ -68,6 +68,7 @@ mod slow_leaders;
 mod slow_reads;
 mod slow_uploads;
 mod stale_connections;
+mod stale_packages;
 mod standard_streams;
 mod status;
 mod storage;
