@@ -4,11 +4,11 @@ The fixer of the data path found it with `transport/test_client_streams_exceed_b
 
 **Cause.** Only datagrams and messages were charged. A stream also has a task and state, about 7 KB with its share of the connection, and each buffered frame has an entry in quinn.
 
-**Fix.** A client's stream is charged 8 KiB from its acceptance, and each of its frames at least 128 bytes. That overestimates small requests, so the estimate is reset whenever all streams of the connection have been read to their end. The end of one stream no longer resets it while quinn still holds streams that have not been accepted.
+**Fix.** A client's stream is charged 16 KiB from its acceptance, and each of its frames at least 128 bytes. The first guess of 8 KiB kept every kind within 159 MiB, except CE 226, whose larger handler took 257 MiB. That overestimates small requests, so the estimate is reset whenever all streams of the connection have been read to their end. The end of one stream no longer resets it while quinn still holds streams that have not been accepted.
 
-**Cost.** All clients together can have 16,384 open streams at one validator, instead of 65,536. Beyond that, the connection with the oldest and most streams is closed.
+**Cost.** All clients together can have 8,192 open streams at one validator, instead of 65,536. Beyond that, the connection with the oldest and most streams is closed.
 
-**Test.** The system test allows 128 MiB and 96 MiB of overhead. It takes many minutes, so CI does not run it. CI has `open_streams_count_against_the_buffer_limit`.
+**Test.** The system test allows 128 MiB and 96 MiB of overhead. It takes many minutes, so CI does not run it. It last ran with 8 KiB, on a busy host, where timeouts ended the streams of single bytes before the limit did. CI has `open_streams_count_against_the_buffer_limit`.
 
 **Leads that remain.**
 

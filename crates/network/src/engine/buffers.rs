@@ -14,7 +14,7 @@ const OVERHEAD_DIVISOR: usize = 16;
 const MIN_FRAME_BYTES: usize = 128;
 /// What a stream of a non-validator costs besides its data: its state here and in quinn, and the task
 /// of its handler.
-pub(super) const STREAM_BYTES: usize = 8 << 10;
+pub(super) const STREAM_BYTES: usize = 16 << 10;
 /// How long a stream that no caller holds, and no caller's timeout covers, may make no progress.
 const UNOWNED_STREAM_TIMEOUT: Duration = Duration::from_secs(30);
 /// A busy client always has some request in progress, which must not make it rank as stalled.

@@ -186,8 +186,8 @@ async fn open_streams_count_against_the_buffer_limit() {
     let config = EndpointConfig { non_validator_limits, ..create_config(0, Role::Validator) };
     let server = network.start_endpoint(0, config, create_link());
     let (client, mut streams) = (start_host(&network, 1, Role::Builder), Vec::new());
-    // Each stream is charged 8 KiB.
-    for (stream_count, connection_count) in [(30, 1), (37, 0)] {
+    // Each stream is charged 16 KiB.
+    for (stream_count, connection_count) in [(15, 1), (19, 0)] {
         while streams.len() < stream_count {
             let stream = client.open(&get_details(&server), KIND, TrafficClass::Reads).await;
             let mut stream = stream.unwrap();
