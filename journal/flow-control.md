@@ -19,9 +19,25 @@ A chain issued all 16 of its blocks at once, and a file two parts, whatever the 
 
 The delivered bytes are the guarantors' `Progress` counts. A liar can open the window for about a second, or hold it until the failover replaces that lead. Each chain and each file has its own window.
 
+## Figures
+
+In the simulation, 12 validators have a round trip of 100 ms, and a block is offered every 500 ms. The uplink is slow for 100 s. `print_throughputs` gives each row; the ranges are over the one to three seeds that were run.
+
+| Block, uplink | Before | Share of the link confirmed | Packages per block | Recovery afterwards |
+|---|---|---|---|---|
+| 375 KB, 2 Mbit/s | The chain stops with a timeout | 82 to 84% | 1.02 | 4.1 to 4.3 s |
+| 375 KB, 5 Mbit/s | Not run | 81% | 1.00 | 3.5 s |
+| 1 MB, 10 Mbit/s | Not run | 81% | 1.01 | 3.4 s |
+| 100 KB, 1 Mbit/s | Not run | 63 to 65% | 1.08 | 3.0 to 3.5 s |
+| 1 MB, 1 Mbit/s | The chain stops with a timeout | 24 to 40% | 1.07 to 1.18 | 5.5 to 6.6 s |
+
+With real processes on one overloaded host and the dev profile, the tester's chain confirmed 51 of the 66 blocks that its link carries, where it had confirmed 9 to 21. The tester's file now gets its receipt.
+
+On a fast link, a block that arrives before the next is due never waits. The simulation's latency bounds for chains, with crashes and rotations in three regions, pass unchanged. Nothing was measured at full size, so the effect on builders that lack CPU time is unknown.
+
 ## Options
 
-None of these was built. The reasons are from reading and calculation.
+One was built: remember for 5 s that a transfer was slow, and meanwhile send only to a lead and ignore failed probes. It left the last row at 40% and raised the fourth to 69%, in one seed, so it was dropped. The others were not built, and their reasons are from reading and calculation.
 
 | Option | Why it lost |
 |---|---|
@@ -33,6 +49,7 @@ None of these was built. The reasons are from reading and calculation.
 
 ## What remains
 
+- At 1 Mbit/s, a trace shows three causes of waste. A new group gets three copies, since its paths have no rate yet. Guarantors count in steps of 64 KiB, so shared uploads look stalled, and failed probes move the chain. The replaced package's uploads then continue beside the new one's. Aborting those is the next thing to try.
 - Concurrent single submissions on one client have no window.
 - If the link collapses while two parts of a file are in flight, both continue and may time out. The repeated command then sends one at a time.
 - A part that needs longer than its signing window alone still fails, because the part length is fixed before any rate is known.

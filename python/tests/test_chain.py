@@ -14,6 +14,8 @@ from coreguard import (
     ChainSubmitter,
     Client,
     OutcomeUnknownError,
+    Program,
+    ProgramFailedError,
     RejectedError,
 )
 
@@ -121,6 +123,17 @@ async def test_only_the_rejected_block_raises_rejected_error(devnet, client):
         with pytest.raises(RejectedError) as own:
             await rejected
         assert own.value.block_index == 5
+
+
+async def test_failed_program_stops_the_chain_and_raises_its_receipt(devnet, client):
+    async with ChainSubmitter(client, devnet.key, 0) as chain:
+        failed = await chain.submit_block(b"", program=Program(b"not a program", export_count=1))
+        with pytest.raises(OutcomeUnknownError, match="program failed with BadCode"):
+            await (await chain.submit_block(b"block 1", parent_imports=[0]))
+        with pytest.raises(ProgramFailedError) as error:
+            await failed
+    assert error.value.block_index == 0
+    assert not (await client.verify_receipt(error.value.receipt.encode())).report.is_successful
 
 
 @pytest.mark.parametrize("options", [{"max_in_flight": 0}, {"fallback_cores": [3]}])

@@ -3,6 +3,7 @@
 #![allow(clippy::unwrap_used, reason = "a panic fails the test")]
 
 mod cadence;
+mod slow_uplink;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -527,5 +528,37 @@ fn report_check_applies_to_each_block() {
             panic!("expected a failure at block 2");
         };
         assert!(matches!(**error, SubmitError::ReportMismatch(_)));
+    });
+}
+
+#[test]
+fn failed_program_stops_the_chain_which_can_continue_on_the_last_successful_block() {
+    run_chain(async |cluster, mut rollup| {
+        let directory = tempfile::tempdir().unwrap();
+        let mut chain = start_chain(cluster, with_journal(directory.path())).await;
+        rollup.submit_blocks(&mut chain, 2).await;
+        for builder in [build_block(2).refine_gas_limit(0), build_block(3)] {
+            rollup.submit_work(&mut chain, builder.build().unwrap()).await.unwrap();
+        }
+        let results = rollup.collect_results().await;
+        for result in &results[2..] {
+            let Err(ChainError::Failed { block_index: 2, error }) = result else {
+                panic!("expected a failure at block 2");
+            };
+            let SubmitError::ProgramFailed(receipt) = &**error else { panic!("{error}") };
+            assert_eq!(receipt.guarantee().format_results(), ["OutOfGas"]);
+        }
+        chain.close().await;
+
+        let parent = results[1].clone().unwrap().0;
+        let parent_root = parent.guarantee().segments_root();
+        let options =
+            ChainOptions { first_index: 3, parent: Some(parent), ..with_journal(directory.path()) };
+        let mut chain = start_chain(cluster, options).await;
+        rollup.submit_blocks(&mut chain, 2).await;
+        let hash = rollup.expect_chain(3..5).await.0[0].guarantee().package_hash();
+        let log = rollup.log.lock();
+        let package = log.registered.iter().find(|package| package.hash() == hash).unwrap();
+        assert_eq!(get_link(&package.signed), Some(parent_root.into()));
     });
 }

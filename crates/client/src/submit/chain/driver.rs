@@ -9,6 +9,7 @@ use std::{
 };
 
 use coreguard_protocol::{CoreIndex, RootIdentifier, Slot, VerifiedReceipt, WorkPackageHash};
+use coreguard_runtime::Transfer;
 use futures::{
     FutureExt, StreamExt,
     future::{AbortHandle, Aborted, BoxFuture, RemoteHandle, abortable},
@@ -16,7 +17,7 @@ use futures::{
 };
 use tokio::{
     sync::{OwnedSemaphorePermit, mpsc, oneshot, watch},
-    time::Instant,
+    time::{Instant, sleep},
 };
 
 use super::{
@@ -27,13 +28,16 @@ use super::{
     package::{Computation, Event, PackageTask, Stall},
     pipeline::{Action, Outcome, Pipeline},
 };
-use crate::{Cause, JournalEntry, SubmitError, SubmitOptions, Work};
+use crate::{
+    Cause, JournalEntry, SubmitError, SubmitOptions, Work, submit::guarantors::PROBE_INTERVAL,
+};
 
 /// A block as its builder submitted it.
 pub(super) struct Block {
     pub work: Work,
     pub options: SubmitOptions,
-    pub start_time: Instant,
+    /// Its upload, which each of its packages starts again.
+    pub transfer: Arc<Transfer>,
     /// The packages that an earlier process issued.
     pub recorded: Vec<ChainEntry>,
     pub confirmation: oneshot::Sender<VerifiedReceipt>,
@@ -101,9 +105,10 @@ impl Driver {
     /// Runs until the chain fails.
     pub async fn run(mut self, mut blocks: mpsc::UnboundedReceiver<Block>) {
         let mut rotation = pin!(self.cores.clone().wait_for_rotation());
-        let error = loop {
-            if let Err(error) = self.perform_actions() {
-                break error;
+        let (block_index, error) = loop {
+            let window_change = self.shared.window.watch_change();
+            if let Err(failure) = self.perform_actions() {
+                break failure;
             }
             // A new block comes last, so that it gets the latest core and root.
             tokio::select! {
@@ -116,16 +121,19 @@ impl Driver {
                     self.handle_rotation(started);
                     rotation.set(self.cores.clone().wait_for_rotation());
                 }
-                core = self.cores.wait_for_replacement(self.pipeline.core()) => {
+                // The monitor's probes may time out behind an upload.
+                core = self.cores.wait_for_replacement(self.pipeline.core()), if !self.shared.window.is_link_busy() => {
                     self.replacements.clear();
                     let blocked_core = self.pipeline.core();
                     self.leave_core(blocked_core, core, None);
                     self.pipeline.handle_outage(blocked_core);
                 }
                 Some(block) = blocks.recv() => self.add_block(block),
+                () = window_change => {}
+                () = sleep(PROBE_INTERVAL), if self.shared.window.is_link_busy() => {}
             }
         };
-        self.stop_chain(error).await;
+        self.stop_chain(block_index, error).await;
     }
 
     fn add_block(&mut self, mut block: Block) {
@@ -137,10 +145,19 @@ impl Driver {
         }
     }
 
-    fn perform_actions(&mut self) -> Result<(), SubmitError> {
-        while let Some(action) = self.pipeline.poll_action() {
+    /// An error has the index of the block at which the chain stops.
+    fn perform_actions(&mut self) -> Result<(), (u64, SubmitError)> {
+        while let (oldest_index, Some(action)) =
+            (self.pipeline.oldest_index(), self.pipeline.poll_action())
+        {
             match action {
                 Action::Issue { block_index, core, link } => {
+                    let Block { work, transfer, .. } =
+                        &self.blocks[self.get_position(block_index)].0;
+                    transfer.set_remaining_len(work.extrinsics_len());
+                    if !transfer.is_admitted() {
+                        break;
+                    }
                     let slot = self.shared.client.get_current_slot();
                     self.start_package(block_index, core, slot, link, false);
                 }
@@ -148,11 +165,16 @@ impl Driver {
                     let (block, mut packages) = self.blocks.pop_front().expect("it was in flight");
                     packages.values().for_each(|package| package.abort_handle.abort());
                     let receipt = take_result(&mut packages, hash).expect("it is certified");
+                    if !receipt.guarantee().is_successful() {
+                        // Its `PendingBlock` must not resolve before the error is published.
+                        self.blocks.push_front((block, packages));
+                        return Err((oldest_index, SubmitError::ProgramFailed(receipt.into())));
+                    }
                     self.confirmed_packages = packages;
                     drop(block.permit);
                     let _ = block.confirmation.send(receipt);
                 }
-                Action::Fail(hash) => return Err(self.take_error(hash)),
+                Action::Fail(hash) => return Err((oldest_index, self.take_error(hash))),
             }
         }
         let active_hashes = self.pipeline.list_active_packages();
@@ -172,7 +194,7 @@ impl Driver {
         is_resumed: bool,
     ) {
         let position = self.get_position(block_index);
-        let Block { work, options, start_time, .. } = &self.blocks[position].0;
+        let Block { work, options, transfer, .. } = &self.blocks[position].0;
         let package = self.shared.sign_block(work, core, anchor_slot, link);
         let package_hash = package.hash();
         let entry = ChainEntry {
@@ -182,12 +204,18 @@ impl Driver {
         };
         let (shared, events) = (self.shared.clone(), self.event_sender.clone());
         let (pause_sender, is_paused) = watch::channel(false);
-        let task = PackageTask { shared, events, package, entry, is_resumed, is_paused };
+        let task = PackageTask {
+            shared,
+            events,
+            package,
+            entry,
+            is_resumed,
+            is_paused,
+            transfer: transfer.clone(),
+        };
         let computation = task
             .create_computation(options.report_check.clone(), self.list_parents(position, link));
-        let timeout = options.timeout.saturating_sub(start_time.elapsed());
-        let submission =
-            task.run(SubmitOptions { timeout, ..options.clone() }, computation.clone());
+        let submission = task.run(options.clone(), computation.clone());
         let (submission, abort_handle) =
             abortable(submission.map(move |result| (block_index, package_hash, result)));
         self.submissions.push(submission.boxed());
@@ -259,6 +287,7 @@ impl Driver {
         match event {
             Event::Computed(hash, root) => self.pipeline.handle_computed(hash, root),
             Event::Guaranteed(hash, root) => self.pipeline.handle_guarantee(hash, root),
+            Event::ProgramFailed(hash) => self.pipeline.handle_program_failure(hash),
             Event::Admitted(hash) => self.pipeline.set_refused(hash, false),
             Event::Refused(hash) => self.pipeline.set_refused(hash, true),
             Event::Stalled(stall) => self.handle_stall(stall),
@@ -333,7 +362,7 @@ impl Driver {
 
     /// Returns the error of the oldest block, whose package `hash` has failed.
     fn take_error(&mut self, hash: WorkPackageHash) -> SubmitError {
-        let (block, packages) = &mut self.blocks[0];
+        let packages = &mut self.blocks[0].1;
         let is_rejected =
             |package: &IssuedPackage| matches!(package.result, Some(Err(SubmitError::Rejected(_))));
         let are_all_rejected = packages.values().all(is_rejected);
@@ -342,20 +371,13 @@ impl Driver {
             SubmitError::Rejected(refusal) if !are_all_rejected => {
                 SubmitError::Unknown { cause: Cause::Refused(refusal), guarantee: None }
             }
-            SubmitError::Timeout { cause, guarantee, last_events, .. } => SubmitError::Timeout {
-                timeout: block.options.timeout,
-                cause,
-                guarantee,
-                last_events,
-            },
             error => error,
         }
     }
 
     /// Publishes `error`. The pending blocks see it when the driver is dropped.
-    async fn stop_chain(&mut self, error: SubmitError) {
-        let (Shared { journal, capacity, failure, .. }, index) =
-            (&*self.shared, self.pipeline.oldest_index());
+    async fn stop_chain(&mut self, index: u64, error: SubmitError) {
+        let Shared { journal, capacity, failure, .. } = &*self.shared;
         self.submissions.clear();
         if let Some(journal) = journal.as_ref().filter(|_| error.is_final())
             && let Err(error) = journal.remove_rejected(index).await

@@ -9,11 +9,14 @@
 //! | `latency` | Notices that a core has become slow |
 //! | `journal` | Records each package before it is sent |
 //!
+//! A block is issued once the uplink has room for it beside its ancestors, so that its anchor is recent.
+//! `journal/flow-control.md` has the reasons.
+//!
 //! The submitter moves to a fallback core if its group cannot sign, refuses, or adds no second
 //! signature to a first one, and issues the blocks in flight again there. It also moves, with new
 //! blocks only, if its group has two members and three receipts in a row take much longer than usual.
 //! It returns at a later rotation. It anchors a block again if its group still refuses it two slots
-//! after its anchor. No block is sent while an ancestor is refused.
+//! after its anchor. No block is sent while an ancestor is refused, or its program is known to fail.
 
 mod cores;
 mod driver;
@@ -30,11 +33,9 @@ use std::{
 };
 
 use coreguard_protocol::{CoreIndex, RootIdentifier, SigningKey, Slot, VerifiedReceipt};
+use coreguard_runtime::TransferWindow;
 use futures::{FutureExt, future::OptionFuture};
-use tokio::{
-    sync::{Semaphore, mpsc, oneshot},
-    time::Instant,
-};
+use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio_util::task::AbortOnDropHandle;
 
 pub use self::journal::ChainJournal;
@@ -93,8 +94,8 @@ pub enum ChainError {
         "the journal has other content for block {0}, or belongs to another builder key or network"
     )]
     OtherBlock(u64),
-    /// The chain has stopped at `block_index`, and all earlier blocks are confirmed. Later ones get this
-    /// error too, although they may be certified.
+    /// The chain has stopped at `block_index`, and all earlier blocks are confirmed. `error` describes
+    /// only that block. Later ones get this error too, although they may be certified.
     #[error("the chain stopped at block {block_index}: {error}")]
     #[allow(missing_docs)]
     Failed { block_index: u64, error: Arc<SubmitError> },
@@ -138,10 +139,12 @@ struct Shared {
     /// Has a permit for each further block in flight, and is closed when the chain fails.
     capacity: Arc<Semaphore>,
     failure: Arc<OnceLock<ChainError>>,
+    /// Has the upload of each block in flight.
+    window: TransferWindow,
 }
 
-/// Resolves to a block's receipt once the block and all its ancestors have one. Dropping it does not
-/// cancel the block.
+/// Resolves to a block's receipt once the block and all its ancestors have one, and their programs have
+/// succeeded. Dropping it does not cancel the block.
 #[derive(Debug)]
 pub struct PendingBlock {
     index: u64,
@@ -172,8 +175,8 @@ impl ChainSubmitter {
         let read_entries = OptionFuture::from(journal.as_ref().map(ChainJournal::read_entries));
         let recorded = read_entries.await.unwrap_or_default();
         let capacity = Arc::new(Semaphore::new(max_in_flight));
-        let shared =
-            Shared { client: client.clone(), key, journal, capacity, failure: Arc::default() };
+        let (failure, window) = Default::default();
+        let shared = Shared { client: client.clone(), key, journal, capacity, failure, window };
         let (shared, (blocks, receiver)) = (Arc::new(shared), mpsc::unbounded_channel());
         let task = tokio::spawn(Driver::new(shared.clone(), cores, pipeline).run(receiver));
         Ok(Self {
@@ -194,7 +197,8 @@ impl ChainSubmitter {
     /// Sends `work` as the next block. It waits only while `max_in_flight` blocks are unconfirmed, and
     /// submits nothing if it is cancelled.
     ///
-    /// The chain fails if the block has no receipt within `options.timeout`.
+    /// The chain fails if the block's program fails, or if it has no receipt within `options.timeout`.
+    /// That time starts again whenever an earlier block's upload advances, or that block is confirmed.
     pub async fn submit_block(
         &mut self,
         work: Work,
@@ -227,8 +231,8 @@ impl ChainSubmitter {
         };
         (self.next_index, self.parent_export_count) = (index.wrapping_add(1), work.export_count());
         let (confirmation, receipt) = oneshot::channel();
-        let block =
-            Block { work, options, start_time: Instant::now(), recorded, confirmation, permit };
+        let transfer = Arc::new(self.shared.window.add_transfer(work.extrinsics_len()));
+        let block = Block { work, options, transfer, recorded, confirmation, permit };
         // If the task has ended, `receipt` reports why.
         let _ = self.blocks.send(block);
         Ok(PendingBlock { index, receipt, failure: failure.clone() })

@@ -14,6 +14,7 @@ use coreguard_coding::Exports;
 use coreguard_protocol::{
     CoreIndex, RootIdentifier, SegmentTreeRoot, VerifiedReceipt, WorkPackageHash, messages::Stage,
 };
+use coreguard_runtime::Transfer;
 use futures::{
     FutureExt, StreamExt,
     future::{self, BoxFuture},
@@ -47,6 +48,8 @@ pub(super) type Computation = future::Shared<BoxFuture<'static, Expected>>;
 /// What a running package reports.
 pub(super) enum Event {
     Computed(WorkPackageHash, SegmentTreeRoot),
+    /// The builder's own report or a guarantee has a failed work item.
+    ProgramFailed(WorkPackageHash),
     Admitted(WorkPackageHash),
     Refused(WorkPackageHash),
     Guaranteed(WorkPackageHash, SegmentTreeRoot),
@@ -74,6 +77,8 @@ pub(super) struct PackageTask {
     /// Whether an earlier process has recorded the package.
     pub is_resumed: bool,
     pub is_paused: watch::Receiver<bool>,
+    /// The upload of its block.
+    pub transfer: Arc<Transfer>,
 }
 
 impl PackageTask {
@@ -90,6 +95,11 @@ impl PackageTask {
                 _ => None,
             };
             let expected = client.compute_expected(&package, &check, known).await;
+            if let Expected::Report(report, _) = &expected
+                && report.results.iter().any(|digest| digest.result.is_err())
+            {
+                let _ = events.send(Event::ProgramFailed(entry.package.package_hash));
+            }
             if let Some(root) = expected.get_segments_root() {
                 let _ = events.send(Event::Computed(entry.package.package_hash, root));
             }
@@ -110,7 +120,7 @@ impl PackageTask {
         }
         let first_signature = Arc::new(Notify::new());
         let options = self.intercept_events(options, first_signature.clone());
-        let observer = &Observer::new(&options);
+        let observer = &Observer::new(&options).with_transfer(Some(&self.transfer));
         let submission = async {
             let receipt = tokio::select! {
                 biased;
@@ -160,6 +170,9 @@ impl PackageTask {
                     }
                 }
                 EventKind::Guaranteed(guarantee) => {
+                    if !guarantee.is_successful() {
+                        let _ = events.send(Event::ProgramFailed(hash));
+                    }
                     events.send(Event::Guaranteed(hash, guarantee.segments_root()))
                 }
                 _ => Ok(()),
@@ -200,8 +213,7 @@ impl PackageTask {
             sleep(PROBE_INTERVAL).await;
             let is_guaranteed = observer.get_guarantee().is_some();
             let is_refused = match observer.get_phase(core) {
-                // A probe could time out behind the upload.
-                Some(Phase::Uploading) => continue,
+                phase if phase != Some(Phase::Refused) && observer.is_uploading(core) => continue,
                 _ if is_guaranteed && start_time.elapsed() < GUARANTEED_PROBE_DELAY => continue,
                 phase => phase == Some(Phase::Refused) && !is_guaranteed,
             };
@@ -236,7 +248,7 @@ impl PackageTask {
         sleep(start_time.elapsed().max(MIN_COSIGNATURE_TIMEOUT)).await;
         while observer.get_guarantee().is_none() {
             // If the builder's link is the limit, a second upload would slow the first.
-            if observer.get_phase(self.package.core) != Some(Phase::Uploading)
+            if !observer.is_uploading(self.package.core)
                 && self.shared.client.has_prompt_probes_around(signature_time)
                 && !*self.is_paused.borrow()
             {

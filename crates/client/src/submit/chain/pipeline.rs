@@ -8,7 +8,8 @@
 //! along, which is faster than that group's lookup.
 //!
 //! Only current packages are sent, and none behind a refused one: it could only wait for that ancestor,
-//! and would compete with it for the guarantors' capacity.
+//! and would compete with it for the guarantors' capacity. Nor is any sent behind one whose program
+//! fails, since it would be certified on exports of zeros.
 
 use std::collections::VecDeque;
 
@@ -81,6 +82,7 @@ struct Package {
     link: Option<RootIdentifier>,
     root: Option<SegmentTreeRoot>,
     is_guaranteed: bool,
+    has_failed_program: bool,
     /// Whether a guarantor has refused it or the package that it replaces, and none has admitted it since.
     is_refused: bool,
     /// Whether its group is down or refuses. It is current again if the chain returns to its core.
@@ -156,6 +158,7 @@ impl Pipeline {
             link,
             root: None,
             is_guaranteed: false,
+            has_failed_program: false,
             is_refused,
             is_stalled: false,
             has_confirmed_ancestors,
@@ -166,6 +169,11 @@ impl Pipeline {
     /// The builder's own `root` replaces that of a guarantee, which may be false.
     pub fn handle_computed(&mut self, hash: WorkPackageHash, root: SegmentTreeRoot) {
         self.update_package(hash, |package| package.root = Some(root));
+    }
+
+    /// Holds back the descendants of the package until its block is confirmed, or has another package.
+    pub fn handle_program_failure(&mut self, hash: WorkPackageHash) {
+        self.update_package(hash, |package| package.has_failed_program = true);
     }
 
     /// Notes that a guarantor has refused the package, or else is working on it.
@@ -273,13 +281,15 @@ impl Pipeline {
     }
 
     /// Iterates over the parent and the current package of each block, up to and including the first
-    /// whose package is missing or refused.
+    /// whose package is missing or refused, or has a failed program.
     fn iterate_unblocked(&self) -> impl Iterator<Item = (Option<Parent>, Option<&Package>)> {
         let (mut parent, mut is_blocked) = (self.confirmed, false);
         self.blocks.iter().map_while(move |block| {
             let current = block.find_current(parent, self.core);
             let item = (!is_blocked).then_some((parent, current));
-            is_blocked = current.is_none_or(|package| package.is_refused && !package.is_guaranteed);
+            is_blocked = current.is_none_or(|package| {
+                package.has_failed_program || package.is_refused && !package.is_guaranteed
+            });
             // The packages of a block have equal exports, unless its program reads the anchor or core.
             let any_root = block.packages.iter().rev().find_map(|other| other.root);
             parent = current

@@ -183,3 +183,12 @@ fn descendants_of_a_refused_package_wait_until_it_or_its_replacement_is_admitted
     issue_package(&mut pipeline, 40, FALLBACK, None);
     assert_eq!(pipeline.list_active_packages(), [10, 21, 31, 40].map(to_hash));
 }
+
+#[test]
+fn no_descendant_of_a_failed_program_is_sent() {
+    let mut pipeline = create_pipeline();
+    pipeline.handle_program_failure(to_hash(20));
+    pipeline.add_block(true);
+    assert_eq!(pipeline.poll_action(), None);
+    assert_eq!(pipeline.list_active_packages(), [10, 20].map(to_hash));
+}
