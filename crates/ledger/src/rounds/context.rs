@@ -23,7 +23,7 @@ pub struct Outbox {
     /// The messages of this validator to itself.
     pub own_messages: Vec<Envelope>,
     pub rng: ChaCha8Rng,
-    /// The raw time and the network's time when the last height began.
+    /// The raw time and the network's time when the first height after the head's time began.
     pub clock_sample: Option<(Duration, Duration)>,
     /// The voters that have sent an invalid certificate, which no correct one does.
     forgers: BTreeSet<Public>,

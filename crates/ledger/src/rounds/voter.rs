@@ -68,7 +68,11 @@ impl Voter {
     /// Starts the height, and obeys the votes that an earlier process has logged.
     pub fn new(context: &mut Context, logged_votes: impl Iterator<Item = Record>) -> Self {
         let network_time = context.host.get_network_time();
-        context.outbox.clock_sample = network_time.map(|time| (context.host.get_raw_time(), time));
+        let head_time = Duration::from_millis(context.state.header().time_ms);
+        // The next step starts at the head's time, so a later sample would hide a part of it.
+        let sample = network_time.map(|time| (context.host.get_raw_time(), time));
+        context.outbox.clock_sample =
+            context.outbox.clock_sample.filter(|&(_, time)| time >= head_time).or(sample);
         let mut voter = Self {
             due_time: context.now + timing::get_block_delay(context.state, network_time),
             rules: LockRules::new(),

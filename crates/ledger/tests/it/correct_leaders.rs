@@ -21,6 +21,8 @@ struct Cluster {
     now: Duration,
     /// The rate of the slewed clocks, relative to the raw clock.
     clock_rate: f64,
+    /// The index of a node that has no network time.
+    unconfirmed_index: Option<usize>,
 }
 
 impl Cluster {
@@ -28,8 +30,13 @@ impl Cluster {
         let mut fixture = Fixture::new(validator_count, retention_slots);
         fixture.origin.retention_time_ms = u64::from(START_SLOT) * SLOT_MS;
         let nodes = (0..validator_count).map(|index| Node::new(&fixture, index, uses_bls_keys));
-        let mut cluster =
-            Self { nodes: nodes.collect(), fixture, now: Duration::ZERO, clock_rate: 1.0 };
+        let mut cluster = Self {
+            nodes: nodes.collect(),
+            fixture,
+            now: Duration::ZERO,
+            clock_rate: 1.0,
+            unconfirmed_index: None,
+        };
         for node in &mut cluster.nodes {
             node.replica.advance(&node.host);
             node.confirm_head();
@@ -58,7 +65,8 @@ impl Cluster {
             while let Some((index, delivery)) = queue.pop_front() {
                 let (node, secrets) = (&mut self.nodes[index], &self.fixture.secrets);
                 (node.host.monotonic_time, node.host.raw_time) = (time, self.now);
-                node.host.network_time = Some(Duration::from_secs(START_SLOT.into()) + time);
+                node.host.network_time = (self.unconfirmed_index != Some(index))
+                    .then_some(Duration::from_secs(START_SLOT.into()) + time);
                 if let Some((sender, envelope)) = delivery {
                     node.replica.handle_message(&node.host, secrets[sender].public(), envelope);
                 }
@@ -205,6 +213,18 @@ fn slewed_clocks_do_not_shorten_retention() {
     let lifetime = cluster.fixture.network.parameters().get_expiry_slot(0);
     let elapsed = cluster.now.as_secs() as Slot;
     assert!((lifetime..lifetime + 8).contains(&elapsed), "{elapsed} s, not {lifetime} s");
+}
+
+/// Its blocks keep their parent's time, so the next leader's step spans two intervals.
+#[test]
+fn leader_without_the_time_does_not_prolong_retention() {
+    let mut cluster = Cluster::new(6, 240, false);
+    cluster.finalize_block(|_, _| {});
+    cluster.unconfirmed_index = Some(0);
+    while cluster.finalize_block(|_, _| {}).block.header.retained_start <= START_SLOT {}
+    let lifetime = cluster.fixture.network.parameters().get_expiry_slot(0);
+    let elapsed = cluster.now.as_secs() as Slot;
+    assert!((lifetime..=lifetime + 2).contains(&elapsed), "{elapsed} s, not {lifetime} s");
 }
 
 #[test]
