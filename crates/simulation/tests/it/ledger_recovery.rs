@@ -16,6 +16,7 @@ use crate::{
     authority::{
         Operator, run_authority, run_authority_each_epoch, run_with_operator, start_successor,
     },
+    ledger_halts::{remove_ledger, resume_ledger},
     schedule_conflicts::{append_signed, get_schedule},
     support::*,
 };
@@ -120,6 +121,19 @@ fn recovery_signs_nothing_with_a_quorum_or_too_few_voters_or_successors() {
         let result = recover_when_due(cluster, &operator).await;
         assert!(matches!(result, Err(RecoveryError::TooFewVoters { actual: 1, .. })), "{result:?}");
         assert!(!operator.get_records_path().exists());
+    });
+}
+
+/// An open bug: see `journal/bugs/recovery-needs-a-first-block.md`.
+#[test]
+#[should_panic(expected = "NoHead")]
+fn recovery_replaces_keys_that_are_lost_before_the_first_block() {
+    run_recovery(async |cluster, mut operator| {
+        remove_ledger(cluster).await;
+        lose_keys(cluster, &mut operator, 0..2).await;
+        resume_ledger(cluster);
+        cluster.wait_slots(8).await;
+        recover_when_due(cluster, &operator).await.unwrap();
     });
 }
 

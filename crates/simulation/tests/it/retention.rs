@@ -85,6 +85,23 @@ fn downtime_of_all_validators_does_not_count_as_retention() {
     });
 }
 
+/// All clocks jump, so no validator can tell that the time has not passed. An open bug: see
+/// `journal/bugs/monotonic-jump-deletes-early.md`.
+#[test]
+#[should_panic(expected = "deletion is early")]
+fn jump_of_the_monotonic_clocks_deletes_nothing_early() {
+    run_with(build_config(), async |cluster| {
+        let packages = [certify_small(cluster, 0).await];
+        let expiry_slot = cluster.parameters().get_expiry_slot(packages[0].signed.anchor_slot);
+        cluster.wait_slots(2).await;
+        tokio::time::advance(cluster.parameters().slot_duration() * 8).await;
+        cluster.wait_for_slot(expiry_slot + 8 - 1).await;
+        assert!((0..9).all(|host| cluster.has_shards(host, &packages)), "deletion is early");
+        cluster.wait_slots(8).await;
+        assert!((0..9).all(|host| !cluster.has_shards(host, &packages)));
+    });
+}
+
 #[test]
 fn full_disks_delete_expired_data() {
     run_with(build_config(), async |cluster| {
