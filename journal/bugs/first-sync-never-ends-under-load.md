@@ -14,7 +14,7 @@ The project's own runs of `repair-full-count` and `long-outage` on 32 machines s
 
 **Tests.** `sync/restarts.rs` in the simulation. Without the fix, the comparison of open slots requested 1,500 guarantees for 300 packages. The random simulation now ends with a restart of up to a third on stalled machines, and the testbed checks every restart for the two slots.
 
-A first version of the test passed without the fix: the validator had finished before its load monitor took a sample. In a large network, connecting takes long enough for that. The tests now cut the validator off for its first seconds.
+`busy_validator_signs_and_assures_within_two_slots_and_copies_each_guarantee_once` still passes without the fix, so no test shows that the first comparison ignores the load. The likely reason is its stall period of 67 ms: six periods are 402 ms, so the load monitor's samples, 400 ms apart, are only 2 ms late. A stall of 64 ms in 71 should give 26 ms, and is untried.
 
 **Cost.** A busy validator verifies the guarantees of up to two slots at once when it starts. A sync in which most peers are silent is slower, since at most 24 listers time out together.
 

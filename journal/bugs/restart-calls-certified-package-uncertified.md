@@ -6,6 +6,6 @@ An independent tester of the clients' record found it with `listing/test_restart
 
 **Fix.** `Unknown` is an error in every slot that is not settled, whatever its cause. Only there do clients take a missing confirmation as a denial. In a settled slot they ask the ledger, and a pending entry must not fail the rest of a request. A pass that began without the state is now repeated after 100 ms, and does not begin the scan of the store.
 
-**Tests.** The system test, and `restarted_validator_denies_no_shard_and_assures_once_it_signs`, which restarts one validator 100 times because the order of the two jobs is random. A simulated restart of all nine, eight times, never showed the bug.
+**Tests.** The system test, which CI runs. `restarted_validator_denies_no_shard_and_assures_once_it_signs` checks the same promise over 100 simulated restarts, but passes without the fix: the simulation did not hit this race.
 
 **Cost.** A client's CE 232 can fail as `NotSynced` for up to 100 ms longer after a start.
