@@ -48,6 +48,9 @@ pub enum Message {
     Signature(VoterSignature),
     /// From a leader, which has found invalid BLS signatures of the voters at these indices.
     Suspects(Vec<ValIndex>),
+    /// As [`Self::Contribution`], from a voter whose disk lacks the head's state. A leader of release
+    /// 0.4.0 ignores it.
+    StatelessContribution(Box<Contribution>),
 }
 
 /// A statement with two signatures, of which the leader uses the one that is cheaper to verify.

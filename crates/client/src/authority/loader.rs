@@ -1,8 +1,8 @@
 //! Turns the desired-state file into a [`Target`], without blocking the executor on DNS.
 
-use std::{convert::Infallible, path::Path, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, convert::Infallible, path::Path, sync::Arc, time::Duration};
 
-use coreguard_protocol::{ChainView, Public, Roster, Schedule};
+use coreguard_protocol::{AuthorizerHash, ChainView, Public, Roster, Schedule};
 use coreguard_recovery::Resolver;
 use tokio::{
     sync::watch,
@@ -20,7 +20,7 @@ use super::{
 use crate::Client;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
-/// An edit waits for a missing quota for half an epoch, and at most this long.
+/// A new rollup waits for a missing limit of its quota for half an epoch, and at most this long.
 const MAX_QUOTA_WAIT: Duration = Duration::from_secs(600);
 
 /// What the authority follows.
@@ -101,22 +101,23 @@ impl<'a> Loader<'a> {
 
     /// Loads the file whenever it changes, and once per epoch for its DNS names.
     pub async fn follow_file(&mut self, state: &watch::Sender<LoadedState>) -> Infallible {
+        // The file was complete when the operator started the authority.
+        let (mut adoption_times, mut reload_time) = (BTreeMap::new(), None);
+        if let Some(Target { roster, .. }) = &state.borrow().target {
+            adoption_times
+                .extend(roster.authorizers.iter().flatten().map(|&hash| (hash, Instant::now())));
+        }
         loop {
             sleep(POLL_INTERVAL).await;
             let epoch = self.client.get_current_epoch_index();
             let version = self.read_text().ok().map(|text| (text, epoch));
-            if version.is_some() && version == self.loaded_version {
+            let is_rollup_due = reload_time.is_some_and(|time| Instant::now() >= time);
+            if version.is_some() && version == self.loaded_version && !is_rollup_due {
                 continue;
             }
             match self.load_file().await {
-                Ok(target) => {
-                    let adopted = state.borrow().target.as_ref().map(|old| old.roster.clone());
-                    let old = adopted.unwrap_or(self.client.schedule.get_last_record().roster);
-                    if target.removals.adds_implicit_limit(&old, &target.roster)
-                        && self.wait_for_quota().await
-                    {
-                        continue;
-                    }
+                Ok(mut target) => {
+                    reload_time = self.defer_rollups(&mut target, &mut adoption_times);
                     if state.borrow().target.as_ref() != Some(&target) {
                         let first_epoch = self.client.schedule.end_epoch();
                         tracing::info!(first_epoch, "the desired state changed");
@@ -132,20 +133,36 @@ impl<'a> Loader<'a> {
         }
     }
 
-    /// Waits in case the loaded file still gets the quota of a new rollup, and returns whether it changed.
-    async fn wait_for_quota(&mut self) -> bool {
-        let parameters = self.client.schedule.parameters();
-        let wait = (parameters.slot_duration() * parameters.epoch_slots / 2).min(MAX_QUOTA_WAIT);
-        tracing::info!(?wait, "a new rollup lacks a limit of its quota, so the edit waits for one");
-        let (deadline, loaded) = (Instant::now() + wait, self.loaded_version.take());
-        while Instant::now() < deadline {
-            sleep(POLL_INTERVAL).await;
-            if self.read_text().ok().as_ref() != loaded.as_ref().map(|(text, _)| text) {
-                return true;
-            }
-        }
-        self.loaded_version = loaded;
-        false
+    /// Removes each new rollup from `target` while the rest of its quota may still be written, which is
+    /// until its entry of `adoption_times`. Returns when the first of them is due.
+    fn defer_rollups(
+        &self,
+        target: &mut Target,
+        adoption_times: &mut BTreeMap<AuthorizerHash, Instant>,
+    ) -> Option<Instant> {
+        let (schedule, now) = (&self.client.schedule, Instant::now());
+        let epoch_duration =
+            schedule.parameters().slot_duration() * schedule.parameters().epoch_slots;
+        let (wait, old) =
+            ((epoch_duration / 2).min(MAX_QUOTA_WAIT), schedule.get_last_record().roster);
+        let additions = target.removals.list_incomplete_additions(&old, &target.roster);
+        let deferred = additions.into_iter().filter_map(|(core, hash)| {
+            let time = *adoption_times.entry(hash).or_insert_with(|| {
+                tracing::info!(
+                    core,
+                    ?wait,
+                    "a new rollup lacks a limit of its quota, so it waits for one"
+                );
+                now + wait
+            });
+            (time > now).then(|| {
+                let quota_entry = target.roster.get_quota(core, hash).to_entry(hash);
+                Arc::make_mut(&mut target.roster).authorizers[usize::from(core)]
+                    .retain(|&entry| entry != hash && Some(entry) != quota_entry);
+                time
+            })
+        });
+        deferred.min()
     }
 
     /// Calls [`Self::load_text`] for the file's current contents.

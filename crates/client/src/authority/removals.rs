@@ -70,17 +70,24 @@ impl Removals {
         Ok(())
     }
 
-    /// Returns whether `new` adds an authorizer to `old`, and states neither a value nor `"unlimited"`
-    /// for one of its limits.
-    pub(super) fn adds_implicit_limit(&self, old: &Roster, new: &Roster) -> bool {
-        (0..).take(new.authorizers.len()).any(|core| {
+    /// Returns the authorizers that `new` adds to `old` with neither a value nor `"unlimited"` for one
+    /// of their limits.
+    pub(super) fn list_incomplete_additions(
+        &self,
+        old: &Roster,
+        new: &Roster,
+    ) -> Vec<(CoreIndex, AuthorizerHash)> {
+        let mut additions = Vec::new();
+        for core in (0..).take(new.authorizers.len()) {
             let known = BTreeSet::from_iter(old.iterate_authorizers(core));
-            new.iterate_authorizers(core).filter(|hash| !known.contains(hash)).any(|hash| {
-                list_limits(&mut new.get_quota(core, hash)).into_iter().any(|(name, limit)| {
-                    limit.is_none() && !self.lifted_limits.contains(&(hash, name))
-                })
-            })
-        })
+            for hash in new.iterate_authorizers(core).filter(|hash| !known.contains(hash)) {
+                let is_incomplete = (list_limits(&mut new.get_quota(core, hash)).into_iter()).any(
+                    |(name, limit)| limit.is_none() && !self.lifted_limits.contains(&(hash, name)),
+                );
+                additions.extend(is_incomplete.then_some((core, hash)));
+            }
+        }
+        additions
     }
 
     fn check_limits(

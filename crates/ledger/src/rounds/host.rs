@@ -100,9 +100,6 @@ pub enum Record {
     Final(Arc<CertifiedBlock>),
     /// Earlier events that the validator's event files lacked at a checkpoint. A replica ignores them.
     Events(Vec<EventRange>),
-    /// Encoded schedule records that the validator's schedule log lacked at a checkpoint. A replica
-    /// ignores them.
-    Schedule(Vec<Vec<u8>>),
 }
 
 /// Who gets a message.

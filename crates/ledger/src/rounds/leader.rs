@@ -47,6 +47,8 @@ pub struct Leader {
     /// The time until which the leader waits for slow voters.
     collection_end: Duration,
     contributors: BTreeSet<ValIndex>,
+    /// How many of them have the head's state on their disks.
+    state_copy_count: usize,
     proposer: Proposer,
     /// By round. A faulty voter can show a lock and withhold its block, so lower ones are kept too.
     locks: BTreeMap<Round, Lock>,
@@ -70,6 +72,7 @@ impl Leader {
             due_time,
             collection_end: context.now + get_collection_time(round),
             contributors: BTreeSet::new(),
+            state_copy_count: 0,
             proposer: Proposer::default(),
             locks: BTreeMap::new(),
             asked_voters: BTreeSet::new(),
@@ -88,6 +91,7 @@ impl Leader {
         context: &mut Context,
         index: ValIndex,
         mut contribution: Contribution,
+        has_state: bool,
     ) {
         if contribution.round != self.round
             || self.voting.is_some()
@@ -95,6 +99,7 @@ impl Leader {
         {
             return;
         }
+        self.state_copy_count += usize::from(has_state);
         if let Some(prevotes) = contribution.lock.take() {
             self.add_lock(context, index, prevotes);
         }
@@ -184,7 +189,10 @@ impl Leader {
 
     fn propose_block(&mut self, context: &mut Context) -> Option<Duration> {
         let (state, quorum) = (context.state, context.state.parameters().quorum());
-        if self.contributors.len() < quorum {
+        // The block's parent state must outlast the loss of a third of the disks.
+        if self.contributors.len() < quorum
+            || self.state_copy_count < state.parameters().confirmation_threshold()
+        {
             return None;
         }
         // After round zero, any voter that is still silent may have the highest lock. The first block

@@ -122,7 +122,7 @@ impl Replica {
                 self.commit_block(block, transition);
             }
             Record::Round(_) | Record::Prevote | Record::Lock(_) => self.logged_votes.push(record),
-            Record::Events(_) | Record::Schedule(_) => {}
+            Record::Events(_) => {}
         }
         Ok(())
     }
@@ -208,7 +208,12 @@ impl Replica {
             }
         } else {
             let is_next = envelope.position.height == own_position.height + 1;
-            if !is_next || !matches!(envelope.message, Message::Contribution(_)) {
+            if !is_next
+                || !matches!(
+                    envelope.message,
+                    Message::Contribution(_) | Message::StatelessContribution(_)
+                )
+            {
                 self.outbox.effects.sync_peers.push(sender);
             }
             let state = self.view.state.read();

@@ -99,8 +99,7 @@ impl Voter {
                 | Record::Snapshot(_)
                 | Record::Authority(_)
                 | Record::Final(_)
-                | Record::Events(_)
-                | Record::Schedule(_) => {}
+                | Record::Events(_) => {}
             }
         }
         voter.start_round(context);
@@ -125,12 +124,16 @@ impl Voter {
 
     pub fn handle_message(&mut self, context: &mut Context, sender: Public, message: Message) {
         let index = context.state.voters().find_index(&sender);
+        let has_state = !matches!(message, Message::StatelessContribution(_));
         match (message, index) {
             (Message::Status(round), _) => self.compare_rounds(context, sender, round),
             (_, None) => {}
-            (Message::Contribution(contribution), Some(index)) => {
+            (
+                Message::Contribution(contribution) | Message::StatelessContribution(contribution),
+                Some(index),
+            ) => {
                 if let Some(leader) = &mut self.round.leader {
-                    leader.add_contribution(context, index, *contribution);
+                    leader.add_contribution(context, index, *contribution, has_state);
                 }
             }
             (Message::Proposal(proposal), Some(index)) => {

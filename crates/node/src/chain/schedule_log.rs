@@ -2,10 +2,9 @@
 
 use std::{fmt::Display, sync::Arc};
 
+use bytes::Bytes;
 use coreguard_protocol::{
-    EpochIndex, Network, Schedule, ScheduleError,
-    codec::{self, Encode},
-    messages::RecordDelta,
+    EpochIndex, Network, Schedule, ScheduleError, codec, messages::RecordDelta,
 };
 use coreguard_store::{Error, Log, StateFiles};
 use parking_lot::Mutex;
@@ -67,17 +66,17 @@ impl ScheduleLog {
         Ok(*end_epoch)
     }
 
-    /// Saves any new records, and returns the encodings of those that the disk refuses.
-    pub fn save_or_list_unsaved(&self) -> Vec<Vec<u8>> {
+    /// Returns the encodings of the records that [`Self::save`] has yet to store.
+    pub fn list_unsaved(&self) -> Vec<Bytes> {
         let end_epoch = self.writer.lock().end_epoch;
-        if self.schedule.end_epoch() <= end_epoch || self.save().is_ok() {
+        if self.schedule.end_epoch() <= end_epoch {
             return Vec::new();
         }
-        self.schedule.get_deltas(end_epoch).iter().map(Encode::encode).collect()
+        self.schedule.get_deltas(end_epoch).iter().map(codec::encode).collect()
     }
 
-    /// Adds the records that [`Self::save_or_list_unsaved`] has returned to an earlier process.
-    pub fn restore_unsaved(&self, items: &[Vec<u8>]) {
+    /// Adds the records that [`Self::list_unsaved`] has returned to an earlier process.
+    pub fn restore_unsaved(&self, items: &[Bytes]) {
         append_items(&self.schedule, items);
     }
 
@@ -92,9 +91,9 @@ impl ScheduleLog {
     }
 }
 
-fn append_items(schedule: &Schedule, items: &[impl AsRef<[u8]>]) {
+fn append_items(schedule: &Schedule, items: &[Bytes]) {
     for item in items {
-        let delta = codec::decode::<RecordDelta>(item.as_ref()).map_err(ScheduleError::from);
+        let delta = codec::decode::<RecordDelta>(item).map_err(ScheduleError::from);
         ignore_error(delta.and_then(|delta| schedule.append_delta(delta)));
     }
 }

@@ -180,6 +180,11 @@ impl Driver {
         }
         if self.log.durability == Durability::Votes {
             messages.retain(|(_, envelope)| !matches!(envelope.message, Message::Proposal(_)));
+            for (_, envelope) in &mut messages {
+                if let Message::Contribution(contribution) = &envelope.message {
+                    envelope.message = Message::StatelessContribution(contribution.clone());
+                }
+            }
         }
         if self.log.durability == Durability::Behind {
             messages.retain(|(_, envelope)| matches!(envelope.message, Message::Status(_)));

@@ -210,11 +210,10 @@ impl Ledger {
             heights.sort_unstable();
             // If a quorum is at most at height H, the last vote was for block H + 2. Once a correct
             // validator has block H + 3, a confirmed head is at least H + 2.
-            let quorum_height = heights.get(parameters.quorum() - 1);
-            required_height =
-                required_height.or(quorum_height.map(|height| height.saturating_add(3)));
-            let proven_height =
-                heights.iter().nth_back(usize::from(parameters.validator_count) / 3);
+            // A false claim can raise H, but each poll gives a valid bound.
+            let bound = heights.get(parameters.quorum() - 1).map(|height| height.saturating_add(3));
+            required_height = required_height.into_iter().chain(bound).min();
+            let proven_height = heights.iter().nth_back(parameters.confirmation_threshold() - 1);
             if required_height
                 .zip(proven_height)
                 .is_some_and(|(required, &proven)| proven >= required)

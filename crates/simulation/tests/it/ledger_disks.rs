@@ -4,6 +4,8 @@
 
 use std::path::PathBuf;
 
+use coreguard_ledger::Position;
+use coreguard_protocol::{codec, messages::kind};
 use coreguard_simulation::{Cluster, ClusterConfig, HostIndex};
 use coreguard_store::{Fault, FaultKind, FileSystem, UnreadableBlocks};
 
@@ -54,7 +56,7 @@ async fn restart_without_log_space(cluster: &mut Cluster, hosts: std::ops::Range
 fn voters_without_space_for_the_state_vote_and_no_restart_loses_a_block() {
     run_with(build_large_state_config(), async |cluster| {
         cluster.wait_slots(2).await;
-        restart_without_log_space(cluster, 0..10).await;
+        restart_without_log_space(cluster, 0..9).await;
         for delay_ms in (0..1_000).step_by(330) {
             assert!(count_new_blocks(cluster, 8).await >= 3);
             tokio::time::sleep(std::time::Duration::from_millis(delay_ms)).await;
@@ -67,12 +69,13 @@ fn voters_without_space_for_the_state_vote_and_no_restart_loses_a_block() {
 }
 
 #[test]
-fn no_block_is_final_while_no_disk_can_store_its_parent_state() {
+fn no_block_is_final_until_over_a_third_have_stored_its_parent_state() {
     run_with(build_large_state_config(), async |cluster| {
         cluster.wait_slots(2).await;
-        restart_without_log_space(cluster, 0..15).await;
-        assert!(count_new_blocks(cluster, 4).await <= 1);
-        cluster.restart(cluster.list_hosts()).await;
+        restart_without_log_space(cluster, 0..10).await;
+        assert!(count_new_blocks(cluster, 16).await <= 1);
+        cluster.kill(11..15);
+        cluster.restart(0..11).await;
         cluster.hosts.iter().for_each(|host| host.disk.set_fault(None));
         assert!(count_new_blocks(cluster, 6).await >= 10);
     });
@@ -138,5 +141,27 @@ fn validator_keeps_an_unreadable_log_and_does_not_vote_until_it_is_readable() {
             cluster.get_host(8).disk.restore_unreadable_blocks();
             assert!(count_new_blocks(cluster, 4).await >= 10);
         }
+    });
+}
+
+#[test]
+fn one_false_head_does_not_keep_an_unreadable_log_forever() {
+    run_ledger(async |cluster| {
+        cluster.wait_slots(2).await;
+        cluster.get_host(7).behavior.lock().rewrite = Some(Box::new(|context, message| {
+            let is_reply = context.kind == kind::LEDGER && !context.is_initiator;
+            Some(match codec::decode::<Position>(&message) {
+                Ok(position) if is_reply => {
+                    codec::encode(&Position { height: 1 << 40, ..position })
+                }
+                _ => message,
+            })
+        }));
+        cluster.kill([0, 1]);
+        restart_with_unreadable_block(cluster, 0, 0).await;
+        cluster.wait_slots(2).await;
+        cluster.restart([0, 1]).await;
+        cluster.wait_slots(4).await;
+        check_voting(cluster, 8).await;
     });
 }

@@ -51,3 +51,25 @@ fn rollup_is_not_signed_before_its_quota_is_written() {
 fn rollup_that_gets_no_quota_is_signed() {
     check_late_quota(None);
 }
+
+#[test]
+fn further_edits_do_not_delay_a_rollup() {
+    run_with_operator(async |cluster, mut operator| {
+        let (client, records_path, state_path) = operator.prepare_process(cluster).await;
+        let mut authority =
+            Authority::open(client.clone(), operator.planner.clone(), records_path).unwrap();
+        let edit_file = async {
+            for index in 0..14 {
+                cluster.wait_slots(2).await;
+                let builder = development::get_seed(500 + index).derive_signing_key().public();
+                operator.state.rollups.push(Rollup { builder, cores: vec![0], quota: None });
+                fs::write(&state_path, operator.state.to_toml()).unwrap();
+            }
+        };
+        tokio::select! {
+            result = authority.run(&state_path) => panic!("the authority has stopped: {result:?}"),
+            () = edit_file => {}
+        }
+        assert!(client.schedule().get_last_record().roster.iterate_authorizers(0).count() > 1);
+    });
+}
