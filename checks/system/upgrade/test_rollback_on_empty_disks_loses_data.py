@@ -7,10 +7,9 @@ no transposed file, so 0.3.0 opens the directories.
 
 import signal
 
-from support.operator_steps import stop_authority
-
 from support import BINARY, IS_CONTROL, get_release_binary, require, require_within
 from support.load import certify_file, certify_files, find_read_error
+from support.operator_steps import stop_authority
 from support.releases import upgrade_node
 
 PROGRAMS = 'programs = ["compute", "publish", "publish-transposed", "pvm"]\n'
