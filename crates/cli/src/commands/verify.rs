@@ -1,16 +1,16 @@
 //! `coreguard verify`.
 
-use std::path::PathBuf;
+use std::{path::PathBuf, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
 use coreguard_client::{
     Client, FileReceipt, PackageBuilder, is_program_input, is_published_file,
     may_have_program_input,
 };
-use coreguard_ledger::{FinalityProof, ProofError};
+use coreguard_ledger::{FinalityProof, ProofError, VerifiedFinality};
 use coreguard_protocol::{
-    ChainView, Package, Receipt, ReceiptError, Schedule, VerifiedBundle, VerifiedGuarantee,
-    VerifiedReceipt,
+    ChainView, Epoch, EpochIndex, Package, Receipt, ReceiptError, Schedule, VerifiedBundle,
+    VerifiedGuarantee, VerifiedReceipt,
 };
 use coreguard_runtime::{Clock, SystemClock};
 
@@ -42,10 +42,40 @@ pub struct Args {
     /// Ask the validators for their schedule records, and for the package or the proof's event
     #[arg(long)]
     online: bool,
-    /// Never connect. A retired authority key could have forged a receipt whose
-    /// is_authority_confirmed is then false
+    /// Never connect. Retired keys could have forged a file whose is_authority_confirmed or
+    /// are_signers_confirmed is then false
     #[arg(long, conflicts_with = "online")]
     offline: bool,
+}
+
+/// Whether a quorum of some rosters still includes an honest validator. Retired keys may have leaked.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum RosterState {
+    /// Every such quorum has more than a third of the current validators.
+    Current,
+    /// That is true of the last known record, which has ended.
+    Unknown,
+    Retired,
+}
+
+fn get_roster_state(schedule: &Schedule, signer_epochs: &[Arc<Epoch>]) -> RosterState {
+    let (parameters, index) = (schedule.parameters(), get_current_epoch_index(schedule));
+    let latest = schedule.get_latest_epoch(index);
+    let is_replaced = |&validator: &_| {
+        let mut keys = signer_epochs.iter().map(|epoch| epoch.get_validator(validator).ed25519);
+        keys.any(|key| latest.find_validator(&key).is_none())
+    };
+    let replaced_count = (0..parameters.validator_count).filter(is_replaced).count();
+    match replaced_count + parameters.confirmation_threshold() <= parameters.quorum() {
+        true if latest.index() == index => RosterState::Current,
+        true => RosterState::Unknown,
+        false => RosterState::Retired,
+    }
+}
+
+fn get_current_epoch_index(schedule: &Schedule) -> EpochIndex {
+    let parameters = schedule.parameters();
+    parameters.get_epoch_index(parameters.get_slot(SystemClock.now()))
 }
 
 /// The sources that a receipt is checked against.
@@ -55,6 +85,10 @@ struct Verifier<'a> {
     schedule: Schedule,
     /// Created on first use, so that an offline check binds no socket.
     client: Option<Client>,
+    /// Whether validators have been asked for the current record. The parts of a file share one search.
+    has_searched_records: bool,
+    /// Whether all signers so far are current validators, or confirmed by those.
+    are_signers_confirmed: bool,
 }
 
 impl<'a> Verifier<'a> {
@@ -63,7 +97,13 @@ impl<'a> Verifier<'a> {
         if let Some(path) = &args.records {
             load_records(&schedule, path)?;
         }
-        Ok(Self { args, schedule, client: None })
+        Ok(Self {
+            args,
+            schedule,
+            client: None,
+            has_searched_records: false,
+            are_signers_confirmed: true,
+        })
     }
 
     fn get_client(&mut self) -> Result<&Client> {
@@ -79,8 +119,84 @@ impl<'a> Verifier<'a> {
         }
     }
 
+    /// Asks validators for the current record only if the known records leave the state unknown.
+    async fn fetch_roster_state(&mut self, signer_epochs: &[Arc<Epoch>]) -> Result<RosterState> {
+        let state = get_roster_state(&self.schedule, signer_epochs);
+        if state == RosterState::Current || self.args.offline {
+            return Ok(state);
+        }
+        let has_searched = std::mem::replace(&mut self.has_searched_records, true);
+        let client = self.get_client()?;
+        if !has_searched
+            && let Err(error) = client.fetch_epoch(get_current_epoch_index(client.schedule())).await
+        {
+            print_progress(format_args!("warning: {error}"));
+        }
+        Ok(get_roster_state(client.schedule(), signer_epochs))
+    }
+
+    fn mark_unconfirmed(&mut self, reason: &str) {
+        if std::mem::take(&mut self.are_signers_confirmed) {
+            let path = self.args.receipt.display();
+            print_progress(format_args!(
+                "warning: retired keys could have signed {path}: {reason}"
+            ));
+        }
+    }
+
     /// Returns the receipt, and whether a source other than itself names its validators.
     async fn verify_receipt(&mut self, receipt: Receipt) -> Result<(VerifiedReceipt, bool)> {
+        let (receipt, is_authority_confirmed) = self.verify_signatures(receipt).await?;
+        let signed = self.schedule.merge_excerpt(&receipt.to_receipt().records)?;
+        let index = receipt.certificate().epoch;
+        let epochs = [index, index.saturating_add(1)].map(|index| signed.get_epoch(index));
+        match self.fetch_roster_state(&Vec::from_iter(epochs.into_iter().flatten())).await? {
+            RosterState::Current => {}
+            RosterState::Retired if !self.args.offline => {
+                self.confirm_report(receipt.guarantee()).await?
+            }
+            // A receipt verifies without a connection.
+            _ => self.mark_unconfirmed("no current validator has confirmed it"),
+        }
+        Ok((receipt, is_authority_confirmed))
+    }
+
+    /// Fails unless the current validators have certified `guarantee`, or its retention has ended.
+    async fn confirm_report(&mut self, guarantee: &VerifiedGuarantee) -> Result<()> {
+        let (path, client) = (self.args.receipt.display(), self.get_client()?);
+        let describe_error = || {
+            format!("cannot confirm {path}, whose signers are retired; retry, or pass --offline")
+        };
+        let head = client.fetch_ledger_head().await.with_context(describe_error)?;
+        let results = client.check_certified(std::slice::from_ref(guarantee)).await;
+        match results.with_context(describe_error)?[0] {
+            None if guarantee.anchor_slot() < head.get_complete_start() => {
+                self.mark_unconfirmed("its anchor slot has expired")
+            }
+            result => ensure!(
+                result.with_context(describe_error)?,
+                "the validators deny the report of {path}, so retired keys may have forged it"
+            ),
+        }
+        Ok(())
+    }
+
+    /// Returns whether the current validators prove the event of `proof`. It fails if they have
+    /// its anchor slot's events, and do not.
+    async fn confirm_event(&mut self, proof: &VerifiedFinality) -> Result<bool> {
+        let path = self.args.receipt.display();
+        let result = self.get_client()?.confirm_finality(proof).await.with_context(|| {
+            format!("cannot confirm the event of {path}; without a connection, pass --offline")
+        })?;
+        ensure!(
+            result != Some(false),
+            "the validators do not confirm the event of {path}, so retired keys may have forged it"
+        );
+        Ok(result.is_some())
+    }
+
+    /// As [`Self::verify_receipt`], but its validators may be retired.
+    async fn verify_signatures(&mut self, receipt: Receipt) -> Result<(VerifiedReceipt, bool)> {
         let (args, path) = (self.args, self.args.receipt.display());
         let result = match receipt.clone().verify_with_schedule(&self.schedule) {
             _ if args.online => match self.get_client()?.verify_receipt_online(receipt).await {
@@ -136,6 +252,7 @@ impl<'a> Verifier<'a> {
         Ok(Report::from_file_receipt(parameters, &receipt)
             .with("is_valid", true)
             .with("is_authority_confirmed", is_authority_confirmed)
+            .with("are_signers_confirmed", self.are_signers_confirmed)
             .with("is_expired", is_expired)
             .with_part_hashes(&receipt))
     }
@@ -158,20 +275,28 @@ impl<'a> Verifier<'a> {
             verified = proof.verify(client.schedule()).with_context(describe_error)?;
             ensure!(verified.are_voters_confirmed, "{path} is not confirmed by any validator");
         }
-        if args.online {
-            // A forger chooses the anchor slot, so a deleted event is no excuse.
-            let is_confirmed = self.get_client()?.confirm_finality(&verified).await?.with_context(|| {
-                format!("the validators have deleted the events of the anchor slot of {path}; omit --online to check only its signatures")
-            })?;
-            ensure!(
-                is_confirmed,
-                "the validators do not confirm the event of {path}, so retired keys may have forged it"
-            );
+        let signed = self.schedule.merge_excerpt(&proof.records)?;
+        let voters = [signed.get_latest_epoch(verified.header.voter_epoch)];
+        let needs_event =
+            args.online || self.fetch_roster_state(&voters).await? != RosterState::Current;
+        let is_event_confirmed =
+            needs_event && !args.offline && self.confirm_event(&verified).await?;
+        // A forger chooses the anchor slot, so a deleted event is no excuse.
+        ensure!(
+            is_event_confirmed || !args.online,
+            "the validators have deleted the events of the anchor slot of {path}; omit --online to check only its signatures"
+        );
+        if needs_event && !is_event_confirmed {
+            self.mark_unconfirmed(match args.offline {
+                true => "no current validator has confirmed it",
+                false => "the validators have deleted the events of its anchor slot",
+            });
         }
         Ok(describe_proof(&proof, &verified)
-            .with("is_event_confirmed", args.online)
+            .with("is_event_confirmed", is_event_confirmed)
             .with("is_valid", true)
-            .with("is_authority_confirmed", verified.are_voters_confirmed))
+            .with("is_authority_confirmed", verified.are_voters_confirmed)
+            .with("are_signers_confirmed", self.are_signers_confirmed))
     }
 
     /// Returns the receipt's package from `--bundle`, or else from validators if they may be asked.
@@ -248,5 +373,6 @@ async fn check_files(args: &Args, verifier: &mut Verifier<'_>) -> Result<Report>
         .with_package(package.as_ref())
         .with("is_valid", true)
         .with("is_authority_confirmed", is_authority_confirmed)
+        .with("are_signers_confirmed", verifier.are_signers_confirmed)
         .with("is_expired", is_expired))
 }

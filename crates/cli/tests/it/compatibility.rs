@@ -105,8 +105,9 @@ async fn receipts_verify_against_the_records_file_with_the_same_fields() {
         for package in PACKAGES {
             let result = fixture.workspace.run_json(&format!(
                 "verify --network network.json packages/{package}.receipt \
-             --file packages/{package}.bin --records authority-2.key.records"
+             --file packages/{package}.bin --records authority-2.key.records --offline"
             ));
+            assert_eq!(result["is_authority_confirmed"], true);
             let submitted = fixture.read_json(&format!("packages/{package}.json"));
             for (field, expected) in submitted.as_object().unwrap() {
                 // A receipt does not have these.
