@@ -59,6 +59,22 @@ impl Recovery {
         self.run_searches(keys.iter().map(create_search).collect(), class).await
     }
 
+    /// Returns the guarantees that peers have for each of `keys`, also of a package with few holders.
+    /// They are not compared with their packages, and an empty list proves nothing.
+    pub async fn find_claimed_guarantees(
+        &self,
+        keys: &[GuaranteeKey],
+        class: TrafficClass,
+    ) -> Vec<Vec<VerifiedGuarantee>> {
+        let create_search = |&key| Search { needs_all_answers: true, ..Search::new(key) };
+        let mut searches = Vec::from_iter(keys.iter().map(create_search));
+        for searches in searches.chunks_mut(MAX_GUARANTEE_KEYS) {
+            // An error concerns only the keys that were not resolved.
+            let _ = self.search(searches, class).await;
+        }
+        searches.into_iter().map(|search| search.guarantees).collect()
+    }
+
     async fn run_searches(
         &self,
         mut searches: Vec<Search>,

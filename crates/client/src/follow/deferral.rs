@@ -28,26 +28,30 @@ const GROUP_ANSWER_COUNT: usize = 2;
 const GROUP_TIMEOUT: Duration = Duration::from_secs(2);
 /// The most guarantees that are copied from one guarantor, which can list any number of positions.
 const MAX_COPIED_COUNT: usize = 64;
+/// The most unknown keys that are looked up for one importer, which chooses their number.
+const MAX_LOOKED_UP_KEY_COUNT: usize = 128;
 
 impl Follower {
     /// Removes from `certified`, which are still candidates, those that import from an uncertified
-    /// package that is not settled in `slot`, or from one that is removed.
+    /// package that is not settled in `slot`, or from one that is removed. Returns the unsettled
+    /// importers of a key for which it has found no package.
     pub(super) async fn defer_importers(
         &mut self,
         certified: &mut Vec<VerifiedGuarantee>,
         import_keys: &ImportKeys,
         slot: Slot,
-    ) {
+    ) -> Vec<ListPosition> {
         let first_slot = self.client.parameters().get_settled_anchor_end(slot);
         let mut importers = certified.clone();
         importers.retain(|each| each.anchor_slot() >= first_slot && each.count_imports() > 0);
         let anchor_slots = importers.iter().map(VerifiedGuarantee::anchor_slot);
         let Some((min_slot, max_slot)) = anchor_slots.clone().min().zip(anchor_slots.max()) else {
-            return;
+            return Vec::new();
         };
         // The exporter of a pipelined importer may be in the previous slot.
         let min_slot = min_slot.saturating_sub(1);
         self.add_candidates(self.list_at_guarantors(min_slot, max_slot, slot).boxed().await);
+        let unresolved = self.look_up_exporters(&importers, import_keys).boxed().await;
         let mut exporters = self.list_other_candidates(first_slot..Slot::MAX, certified);
         let (batch, mut is_direct) = (certified.clone(), true);
         while !exporters.is_empty() {
@@ -64,6 +68,60 @@ impl Follower {
                 exporters.push(importers.remove(index));
             }
         }
+        unresolved
+    }
+
+    /// Looks up the imports that no returned package or candidate exports, and adds the selected
+    /// exporters to the candidates. Returns those of `importers` for which one is not found.
+    ///
+    /// A listing can miss an exporter, since even its signers list it only once they have stored a shard.
+    async fn look_up_exporters(
+        &mut self,
+        importers: &[VerifiedGuarantee],
+        import_keys: &ImportKeys,
+    ) -> Vec<ListPosition> {
+        let lookups = importers.iter().map(|each| self.find_exporters(each, import_keys).boxed());
+        let lookups = stream::iter(Vec::from_iter(lookups)).buffered(MAX_CONCURRENT_FETCHES);
+        let (results, mut unresolved): (Vec<_>, _) = (lookups.collect().boxed().await, Vec::new());
+        for (importer, result) in importers.iter().zip(results) {
+            if result.as_ref().is_none_or(|found| found.iter().any(Vec::is_empty)) {
+                unresolved.push(importer.into());
+            }
+            let (mut exporters, filter) =
+                (result.unwrap_or_default().concat(), self.cursor.filter());
+            exporters.retain(|each| {
+                filter.cores.contains(&each.core())
+                    && filter.is_match(each)
+                    && !self.is_known(&each.into())
+            });
+            self.add_candidates(exporters);
+        }
+        unresolved
+    }
+
+    /// Returns the other packages of each unknown key that `importer` imports, or `None` if there are too many keys.
+    async fn find_exporters(
+        &self,
+        importer: &VerifiedGuarantee,
+        import_keys: &ImportKeys,
+    ) -> Option<Vec<Vec<VerifiedGuarantee>>> {
+        let mappings = &importer.report().sr_lookup;
+        let mut keys = match usize::from(importer.count_imports()) == mappings.len() {
+            true => Vec::from_iter(mappings.iter().map(|&(hash, _)| GuaranteeKey::Package(hash))),
+            false => Vec::from_iter(import_keys.fetch(&self.client, importer).await),
+        };
+        let is_other = |each: &VerifiedGuarantee| each.report_hash() != importer.report_hash();
+        keys.retain(|key| {
+            !self.returned.has_exporter(key)
+                && !self.candidates.values().any(|each| key.is_match(each) && is_other(each))
+        });
+        if keys.len() > MAX_LOOKED_UP_KEY_COUNT {
+            return None;
+        }
+        let lookup = self.client.recovery.find_claimed_guarantees(&keys, TrafficClass::Reads);
+        let mut found = lookup.boxed().await;
+        found.iter_mut().for_each(|exporters| exporters.retain(is_other));
+        Some(found)
     }
 
     /// Returns those of `certified` that import from an uncertified package, or from one with a later

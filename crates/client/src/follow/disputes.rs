@@ -8,7 +8,9 @@ use std::{
 };
 
 use coreguard_protocol::{
-    Slot, VerifiedGuarantee, WorkPackageHash, hex::to_hex, messages::ListPosition,
+    Slot, VerifiedGuarantee, WorkPackageHash,
+    hex::to_hex,
+    messages::{GuaranteeKey, ListPosition},
 };
 use coreguard_refine::BuiltinRefiner;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
@@ -23,6 +25,8 @@ pub(super) struct ReturnedPackages {
     /// Where the follower started. It has the report hashes of earlier runs, but no package hashes.
     initial_cursor: Cursor,
     keys: BTreeSet<PackageKey>,
+    /// The keys by which they can be imported, each with its last anchor slot.
+    export_keys: BTreeMap<GuaranteeKey, Slot>,
 }
 
 /// What a follower does with newly certified reports. It tries the remaining ones again.
@@ -37,15 +41,22 @@ pub(super) struct Selection {
 
 impl ReturnedPackages {
     pub fn new(initial_cursor: Cursor) -> Self {
-        Self { initial_cursor, keys: BTreeSet::new() }
+        Self { initial_cursor, keys: BTreeSet::new(), export_keys: BTreeMap::new() }
     }
 
     pub fn insert(&mut self, guarantee: &VerifiedGuarantee) {
         self.keys.insert(get_key(guarantee));
+        self.export_keys
+            .extend(list_export_keys(guarantee).map(|key| (key, guarantee.anchor_slot())));
+    }
+
+    pub fn has_exporter(&self, key: &GuaranteeKey) -> bool {
+        self.export_keys.contains_key(key)
     }
 
     /// Forgets the slots in which `cursor` has finished every position.
     pub fn remove_finished_slots(&mut self, cursor: &Cursor) {
+        self.export_keys.retain(|_, slot| *slot >= cursor.boundary.anchor_slot);
         self.keys.retain(|&(slot, _)| {
             slot >= cursor.boundary.anchor_slot
                 || cursor.undecided.range(super::get_slot_positions(slot)).next().is_some()
@@ -137,6 +148,13 @@ impl Selection {
         self.disputed.extend(accepted);
         Ok(())
     }
+}
+
+fn list_export_keys(guarantee: &VerifiedGuarantee) -> [GuaranteeKey; 2] {
+    [
+        GuaranteeKey::Package(guarantee.package_hash()),
+        GuaranteeKey::SegmentsRoot(guarantee.segments_root()),
+    ]
 }
 
 fn get_key(guarantee: &VerifiedGuarantee) -> PackageKey {

@@ -25,14 +25,15 @@
 //!    any core, an exporter must precede its importers, whose packages CE 247 or their bundles
 //!    supply. Until that slot is settled, defer an importer whose exporter is uncertified, and the
 //!    builder's importers of a deferred package. To find such exporters, list two guarantors of
-//!    each group that can have signed one.
+//!    each group that can have signed one, and look up each import that is still unknown. If that
+//!    finds no exporter, mark the importer as uncertain.
 //! 5. Add the other candidates of the closed slots to the undecided ones.
 //! 6. Advance the boundary to the first slot that is open on one of the cores. Remove the finished
 //!    positions before it.
 //!
 //! Without a trusted head, skip steps 2, 5 and 6, and take retention from the (V/3 + 1)th highest
-//! floor, plus 500 ms. Step 4 may also run in between on the CE 208 listings of a few validators,
-//! which finds new packages sooner.
+//! floor, plus 500 ms, or from the (V/3 + 1)th highest claimed head if that retains more. Step 4 may
+//! also run in between on the CE 208 listings of a few validators, which finds new packages sooner.
 
 mod ancestry;
 mod cursor;
@@ -229,7 +230,7 @@ impl Follower {
         let accepted_count = accepted.len();
         let slot = self.client.get_current_slot().saturating_sub(self.progress.clock_lead_slots);
         let import_keys = &ImportKeys::default();
-        self.defer_importers(&mut accepted, import_keys, slot).boxed().await;
+        let unresolved = self.defer_importers(&mut accepted, import_keys, slot).boxed().await;
         if accepted.len() < accepted_count {
             self.scatter_deadline = Instant::now() + self.client.parameters().slot_duration();
         }
@@ -238,7 +239,7 @@ impl Follower {
             OrderedPackages::fetch(&self.client, &self.cursor, accepted, import_keys).await;
         self.disputed = disputed;
         self.candidates.retain(|position, _| !self.certified.contains(position));
-        self.certified.uncertain.extend(overtaking);
+        self.certified.uncertain.extend(overtaking.into_iter().chain(unresolved));
         self.certified.mark_importers_by_hash(self.candidates.values());
         Ok(())
     }

@@ -2,8 +2,8 @@
 //!
 //! If segments roots repeat, the follower traces up to 128 of them through the slot's other
 //! certified packages. `is_order_uncertain` marks a package that may precede its exporter all the
-//! same. It omits exporters that no answering validator lists and, for an import by root, one of a
-//! later slot that was also certified later, unless the follower is live.
+//! same. For an import by root, it omits an exporter of a later slot that was also certified later,
+//! unless the follower is live.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 

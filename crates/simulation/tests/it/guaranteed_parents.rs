@@ -162,3 +162,35 @@ fn audit_waits_for_a_parent_until_its_slot_is_settled() {
         });
     }
 }
+
+/// With relayed shards, the signers of an exporter can be the last validators that store it.
+#[test]
+fn importer_waits_for_an_exporter_that_no_guarantor_lists_or_is_uncertain() {
+    for (is_by_hash, has_holder) in [(true, true), (true, false), (false, true), (false, false)] {
+        run_with(ClusterConfig::new(1, 18), async |cluster| {
+            let (sender, exporter) = (ShardSender::start(cluster), prepare_small(cluster, 0));
+            let importer = match is_by_hash {
+                true => prepare_importer(cluster, 0, exporter.hash()),
+                false => {
+                    prepare_importer(cluster, 0, SegmentTreeRoot::from(exporter.exports.root()))
+                }
+            };
+            sender.push_to_all(cluster, &importer).await;
+            if has_holder {
+                let holder = cluster.get_guarantors(3)[0];
+                sender.push_shards(cluster, &exporter, &[holder]).await;
+                // A listing of two thirds ends before the holder answers.
+                let delay = Duration::from_millis(100);
+                cluster.network.set_link(holder, Link { delay, ..cluster.link });
+            }
+            let mut follower = start_follower(cluster);
+            if has_holder {
+                assert_eq!(collect_hashes(cluster, &mut follower, 1).await, []);
+                sender.push_to_all(cluster, &exporter).await;
+                assert_eq!(follower.next_package().await.unwrap().package_hash(), exporter.hash());
+            }
+            assert_eq!(follower.next_package().await.unwrap().package_hash(), importer.hash());
+            assert_eq!(follower.is_order_uncertain(), !has_holder);
+        });
+    }
+}
