@@ -9,6 +9,7 @@ use std::{
     time::Duration,
 };
 
+use coreguard_ledger::Header;
 use coreguard_protocol::{
     ChainView, Epoch, EpochIndex, MAX_CLOCK_SKEW, PeerDetails, Reason, Slot, Validator,
     VerifiedGuarantee,
@@ -142,7 +143,8 @@ impl Client {
         let proven_slot = match Box::pin(self.poll_ledger_head()).await {
             // Release 0.3.0 has no ledger, and an upgrade changes its clients first.
             Err(Error::LedgerUnavailable) if self.get_ledger_head().is_none() => {
-                Box::pin(self.limit_to_floors(slot)).await?
+                let epoch = Box::pin(self.fetch_confirmed_epoch()).await?;
+                Box::pin(self.limit_to_retention(&epoch, slot, |head| head.retained_start)).await?
             }
             // An old head still proves an expiry.
             Ok((head, Err(error))) if anchor_slot >= head.retained_start => return Err(error),
@@ -164,15 +166,30 @@ impl Client {
         self.recovery.check_retention(guarantee).is_err()
     }
 
-    /// Lowers `slot` to one that more than a third of the validators' floors have reached. Unlike
-    /// a wall clock, a floor needs the agreement of two thirds, so it can decide what has expired.
+    /// Lowers `slot` to one that decides what has expired, for a client without a trusted head.
     ///
-    /// A result below `slot` needs a quorum's answers, or faulty validators could choose it.
-    pub(crate) async fn limit_to_floors(&self, slot: Slot) -> Result<Slot, Error> {
-        self.limit_to_floors_of(&*self.fetch_confirmed_epoch().await?, slot).await
+    /// A halt stops retention while the floors advance. So the result is also limited by the first
+    /// retained anchor, `get_start`, of the heads that the validators of `epoch` claim.
+    pub(crate) async fn limit_to_retention(
+        &self,
+        epoch: &Epoch,
+        slot: Slot,
+        get_start: fn(&Header) -> Slot,
+    ) -> Result<Slot, Error> {
+        let (parameters, slot) = (self.parameters(), self.limit_to_floors_of(epoch, slot).await?);
+        let fetch_limit = |peer: PeerDetails| async move {
+            let head = self.request_claimed_head(&peer).await?;
+            Some(head.map_or(slot, |head| parameters.get_expiry_slot(get_start(&head)) - 1))
+        };
+        let mut limits =
+            self.recovery.ask_sample(list_peers(epoch), parameters.quorum(), fetch_limit).await;
+        limits.sort_unstable_by_key(|&limit| Reverse(limit));
+        let limit = limits.get(parameters.confirmation_threshold() - 1).copied();
+        self.apply_limit(slot, limit, limits.len())
     }
 
-    /// As [`Self::limit_to_floors`], for validators that may have been replaced.
+    /// Lowers `slot` to one that more than a third of the validators' floors have reached. Unlike
+    /// a wall clock, a floor needs the agreement of two thirds, so it can decide what has expired.
     pub(crate) async fn limit_to_floors_of(
         &self,
         epoch: &Epoch,
@@ -182,9 +199,15 @@ impl Client {
         let readings = self.fetch_readings(epoch, parameters.quorum()).await;
         let floor =
             select_reached(&readings, parameters.confirmation_threshold(), |each| each.floor);
-        let (quorum, actual) = (parameters.quorum(), readings.len());
-        match floor.map(|floor| parameters.get_slot(floor + MAX_CLOCK_SKEW)) {
-            Some(floor_slot) if floor_slot >= slot || actual >= quorum => Ok(slot.min(floor_slot)),
+        let limit = floor.map(|floor| parameters.get_slot(floor + MAX_CLOCK_SKEW));
+        self.apply_limit(slot, limit, readings.len())
+    }
+
+    /// A `limit` below `slot` needs a quorum of `actual` answers, or faulty validators could choose it.
+    fn apply_limit(&self, slot: Slot, limit: Option<Slot>, actual: usize) -> Result<Slot, Error> {
+        let quorum = self.parameters().quorum();
+        match limit {
+            Some(limit) if limit >= slot || actual >= quorum => Ok(slot.min(limit)),
             _ => Err(Error::TooFewAnswers { quorum, actual }),
         }
     }

@@ -281,7 +281,8 @@ impl Follower {
         if first_slot.is_none_or(|first| first >= parameters.get_oldest_retained_anchor(slot)) {
             return Ok(0);
         }
-        let slot = self.client.limit_to_floors_of(epoch, slot).boxed().await?;
+        let slot =
+            self.client.limit_to_retention(epoch, slot, Header::get_complete_start).boxed().await?;
         Ok(parameters.get_oldest_retained_anchor(slot))
     }
 

@@ -65,6 +65,13 @@ impl Client {
         }
     }
 
+    /// Returns the unverified head of `peer`, or `Some(None)` if it refuses, as one without a ledger
+    /// does. It is `None` if `peer` is silent.
+    pub(crate) async fn request_claimed_head(&self, peer: &PeerDetails) -> Option<Option<Header>> {
+        let reply = self.request_reply(peer, Default::default(), &ReadQuery::Head).await;
+        (!matches!(reply, Err(Failure::Silent))).then(|| reply.ok().map(|reply| reply.head.header))
+    }
+
     /// Returns once `peer`, which serves a long poll, has ignored a request. The first one is sent half
     /// a block interval after the next head is due. It uses the same connection, so a late block causes
     /// no handshake.

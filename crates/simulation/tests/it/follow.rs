@@ -375,6 +375,28 @@ fn cursor_expires_after_the_schedule_has_ended_with_a_validator_down() {
     });
 }
 
+#[test]
+fn cursor_outlasts_a_halt_in_which_the_schedule_ends() {
+    let mut config = ClusterConfig { epoch_count: 2, ..ClusterConfig::new(1, 6) };
+    config.parameters.retention_slots = 3 * config.parameters.epoch_slots;
+    run_with(config, async |cluster| {
+        let mut follower = resume_from(cluster, &create_cursor(cluster, None));
+        collect_hashes(cluster, &mut follower, 2).await;
+        let package = certify_small(cluster, 0).await;
+        cluster.wait_slots(2).await;
+        cluster.kill(0..2);
+        let expiry_slot = cluster.parameters().get_expiry_slot(package.signed.anchor_slot);
+        cluster.wait_for_slot(expiry_slot + 5).await;
+        let mut follower = resume_from(cluster, follower.cursor());
+        let mut hashes = collect_hashes(cluster, &mut follower, 20).await;
+        cluster.restart(0..2).await;
+        cluster.append_record(100, |_| {});
+        cluster.publish_schedule().await;
+        hashes.extend(collect_hashes(cluster, &mut follower, 20).await);
+        assert_eq!(hashes, [package.hash()]);
+    });
+}
+
 /// Certifies a package of core 0 that exports `state`, and imports segment 0 of `parent`.
 async fn certify_state(
     cluster: &mut Cluster,
