@@ -34,8 +34,9 @@
 //! If several reports of a package hash remain, the reader or importing guarantor refines their
 //! bundles. It uses a report that refine reproduces, if all others are refuted or its mappings are
 //! proven, within 240 s. Otherwise the hash is `Disputed`. It proves a mapping by refining the
-//! parent in the same way. After the parents and eight earlier ancestors, it accepts an ancestor
-//! whose reports all have the mapped root. An expired ancestor needs a confirmed root.
+//! parent in the same way. After the parents and eight earlier ancestors, it refines only those
+//! that are disputed too, so a longer chain proves no mapping. An expired ancestor needs a confirmed
+//! root.
 
 use std::{ops::Range, time::Duration};
 

@@ -103,8 +103,8 @@ impl Recovery {
     }
 
     /// Returns whether refine reproduces every mapped root of `guarantee`, and theirs in turn, since the
-    /// correct report of an ancestor may never have been certified. An ancestor that has expired, or is
-    /// beyond `MAX_ANCESTOR_COUNT`, is proven by having only one root, as in an audit.
+    /// correct report of an ancestor may never have been certified. An ancestor that has expired is
+    /// proven by having only one root, as in an audit. One beyond `MAX_ANCESTOR_COUNT` stays unproven.
     fn prove_mappings<'a>(
         &'a self,
         guarantee: &'a VerifiedGuarantee,
@@ -138,13 +138,13 @@ impl Recovery {
                 let found = self.find_guarantees(&keys, TrafficClass::Reads).await;
                 let (parents, mut reproduced) = (found.unwrap_or_default().concat(), Vec::new());
                 let is_disputed = parents.iter().any(|parent| parent.segments_root() != root);
-                let is_too_distant = stack.len() > 1 && remaining_count == 0;
-                let is_sole_root = match parents.iter().all(|parent| self.may_be_expired(parent)) {
-                    true => self.fetch_expired_root(hash).await == Some(root),
-                    false => is_too_distant && !is_disputed,
-                };
-                if is_sole_root {
+                if parents.iter().all(|parent| self.may_be_expired(parent))
+                    && self.fetch_expired_root(hash).await == Some(root)
+                {
                     proofs.insert((hash, root), true);
+                    continue;
+                }
+                if stack.len() > 1 && remaining_count == 0 && !is_disputed {
                     continue;
                 }
                 remaining_count = remaining_count.saturating_sub(usize::from(stack.len() > 1));

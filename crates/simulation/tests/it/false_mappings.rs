@@ -4,7 +4,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use coreguard_client::{Cursor, PackageBuilder, PackageFilter, SubmitOptions};
+use coreguard_client::{Cursor, Error, PackageBuilder, PackageFilter, SubmitOptions};
 use coreguard_coding::{EncodedPackage, Exports};
 use coreguard_protocol::{
     ChainView, Mappings, Package, SegmentTreeRoot, VerifiedBundle, WorkPackageHash,
@@ -18,6 +18,8 @@ use crate::{follow::collect_hashes, support::*};
 
 /// The limit in `docs/cli.md`.
 const MAX_PARENT_AUDIT_COUNT: usize = 8;
+/// The parent and eight more, as in `docs/guarantees.md`.
+const MAX_REFINED_ANCESTOR_COUNT: usize = 9;
 
 /// Has the first two guarantors of core 0 certify a report of `child`, which imports segment 0 of
 /// `parent_hash`, with that segment taken from `false_exports`. `peer` replaces the first of them.
@@ -280,18 +282,23 @@ fn check_lookup_beside_false_mapping(ancestor_count: usize, is_expired: bool) {
         }
         let found =
             cluster.create_client().find_guarantee(GuaranteeKey::Package(child.hash())).await;
-        assert_eq!(*found.unwrap().report(), child.report);
+        match ancestor_count <= MAX_REFINED_ANCESTOR_COUNT {
+            true => assert_eq!(*found.unwrap().report(), child.report),
+            false => assert!(matches!(found, Err(Error::Disputed(_))), "{found:?}"),
+        }
     });
 }
 
 #[test]
 fn dispute_over_a_mapping_is_resolved_by_refining_the_ancestors() {
     check_lookup_beside_false_mapping(8, false);
+    check_lookup_beside_false_mapping(9, false);
 }
 
+/// The sole report of an ancestor that is not refined may be false.
 #[test]
-fn dispute_over_a_mapping_is_resolved_after_a_long_chain() {
-    check_lookup_beside_false_mapping(9, false);
+fn dispute_over_a_mapping_stays_unresolved_after_a_long_chain() {
+    check_lookup_beside_false_mapping(10, false);
     check_lookup_beside_false_mapping(100, false);
 }
 
