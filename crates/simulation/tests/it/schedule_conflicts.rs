@@ -789,3 +789,19 @@ fn online_verification_fails_if_an_unconfirmed_record_contradicts_the_receipt() 
         assert!(matches!(result, Err(Error::UnconfirmedRecord(2))));
     });
 }
+
+/// An open bug: see `journal/bugs/silence-admits-retired-key.md`.
+#[test]
+#[should_panic(expected = "the client follows the retired key")]
+fn silence_of_the_known_validators_lets_no_retired_key_mislead_a_client() {
+    run_with(build_config(6), async |cluster| {
+        rotate_without_first_validator(cluster).await;
+        let forged = forge_schedule(cluster);
+        cluster.kill([0]);
+        serve_records(cluster, 1, forged.clone(), Some(forge_head(&forged)));
+        let client = cluster.create_client();
+        // An error is a correct result.
+        _ = client.fetch_schedule().await;
+        assert_eq!(client.schedule().end_epoch(), 2, "the client follows the retired key");
+    });
+}
