@@ -160,7 +160,8 @@ impl LedgerFollower {
         Ok(Self { client, follower: Arc::new(Mutex::new(follower)) })
     }
 
-    /// Waits until the cursor moves, and returns it with any package's guarantee, height and index.
+    /// Waits until the cursor moves, and returns it, any package's guarantee, height and index, and
+    /// whether the last package is disputed.
     fn advance_cursor(&self) -> PyResult<Call> {
         let follower = self.follower.clone();
         self.client.get().spawn_call(|_| async move {
@@ -168,7 +169,11 @@ impl LedgerFollower {
             let package = follower.advance_cursor().await?.map(|package| {
                 (convert_guarantee(package.guarantee.guarantee()), package.height, package.index)
             });
-            Ok(Value::new((LedgerCursor(follower.cursor().clone()), package)))
+            Ok(Value::new((
+                LedgerCursor(follower.cursor().clone()),
+                package,
+                follower.is_disputed(),
+            )))
         })
     }
 }

@@ -74,6 +74,8 @@ pub struct FinalPackageView {
     height: u64,
     index: u32,
     cursor: String,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    is_disputed: bool,
 }
 
 /// A certified package, and the cursor that resumes after it.
@@ -168,8 +170,9 @@ impl Backend {
                     let guarantee =
                         GuaranteeView::fetch(self.get_client().await?, &guarantee, Some(true))
                             .await;
-                    send_item(&sink, &FinalPackageView { guarantee, height, index, cursor })
-                        .await?;
+                    let is_disputed = follower.is_disputed();
+                    let view = FinalPackageView { guarantee, height, index, cursor, is_disputed };
+                    send_item(&sink, &view).await?;
                 } else if include_idle_cursors {
                     send_item(&sink, &IdleCursor { cursor }).await?;
                 }

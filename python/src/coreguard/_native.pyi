@@ -168,7 +168,9 @@ class LedgerCursor:
 @final
 class LedgerFollower:
     def __new__(cls, client: Client, cursor: LedgerCursor) -> Self: ...
-    def advance_cursor(self) -> Call[tuple[LedgerCursor, tuple[Guarantee, int, int] | None]]: ...
+    def advance_cursor(
+        self,
+    ) -> Call[tuple[LedgerCursor, tuple[Guarantee, int, int] | None, bool]]: ...
 
 @final
 class ChainSubmitter:

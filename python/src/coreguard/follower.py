@@ -72,6 +72,15 @@ class LedgerFollower:
     def __init__(self, client: _native.Client, cursor: LedgerCursor) -> None:
         self._steps = CallSequence(_native.LedgerFollower(client, cursor).advance_cursor)
         self._cursor = cursor
+        self._is_disputed = False
+
+    @property
+    def is_disputed(self) -> bool:
+        """Whether the last package has the core, anchor slot and package hash of an earlier one.
+
+        Colluding guarantors had both reports certified, so at least one is false.
+        """
+        return self._is_disputed
 
     @property
     def cursor(self) -> LedgerCursor:
@@ -83,6 +92,6 @@ class LedgerFollower:
 
     async def __anext__(self) -> FinalPackage:
         while True:
-            self._cursor, package = await self._steps.receive_next()
+            self._cursor, package, self._is_disputed = await self._steps.receive_next()
             if package:
                 return FinalPackage(*package)

@@ -143,7 +143,8 @@ async fn format_next_line(
     follower: &mut Source,
     is_json: bool,
 ) -> Result<String> {
-    let (mut is_disputed, mut is_order_uncertain, mut position) = (false, false, None);
+    let (mut is_order_uncertain, mut position) = (false, None);
+    let is_disputed;
     let guarantee = match follower {
         Source::Certified(follower) => {
             let guarantee = follower.advance_cursor().await?;
@@ -152,7 +153,9 @@ async fn format_next_line(
             guarantee
         }
         Source::Final(follower) => {
-            follower.advance_cursor().await?.map(|FinalPackage { guarantee, height, index }| {
+            let package = follower.advance_cursor().await?;
+            is_disputed = follower.is_disputed();
+            package.map(|FinalPackage { guarantee, height, index }| {
                 position = Some((height, index));
                 guarantee
             })

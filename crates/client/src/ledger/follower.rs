@@ -20,6 +20,7 @@ use tokio::time::{sleep, timeout};
 
 use super::{
     cursor::LedgerCursor,
+    duplicates::CertifiedPackages,
     events::create_batches,
     head::increase_wait,
     merge::{Continuity, EventMerger, Step, get_start_tree},
@@ -51,6 +52,9 @@ pub struct LedgerFollower {
     steps: VecDeque<Step>,
     /// Those of some of `steps`.
     guarantees: BTreeMap<Entry, VerifiedGuarantee>,
+    /// Those before the cursor, by core.
+    certified: BTreeMap<CoreIndex, CertifiedPackages>,
+    is_disputed: bool,
     /// How long a validator may wait for the next head. It grows in a halt.
     wait: Duration,
 }
@@ -68,6 +72,11 @@ impl Client {
             merger: EventMerger::new(
                 cores.iter().map(|&core| (core, cursor.trees.get(&core).copied())),
             ),
+            // A cursor does not have the packages that an earlier follower has passed.
+            certified: (cursor.trees.keys())
+                .map(|&core| (core, CertifiedPackages::new(Slot::MAX)))
+                .collect(),
+            is_disputed: false,
             cursor,
             steps: VecDeque::new(),
             guarantees: BTreeMap::new(),
@@ -117,6 +126,13 @@ impl LedgerFollower {
         &self.cursor
     }
 
+    /// Returns whether the last package has the core, anchor slot and package hash of an earlier one
+    /// of the final order. Colluding guarantors had both reports certified, so at least one is false.
+    /// Every follower gives the same result.
+    pub fn is_disputed(&self) -> bool {
+        self.is_disputed
+    }
+
     /// Waits for the next package of the final order, in which an importer can precede its exporter.
     /// It is cancel-safe.
     ///
@@ -137,10 +153,18 @@ impl LedgerFollower {
             let Some(Event { entry, height, index, .. }) = self.find_selected_event().await? else {
                 return Ok(None);
             };
+            let Some(is_disputed) = self.certified.entry(entry.core).or_default().contains(&entry)
+            else {
+                Box::pin(self.read_passed_events()).await?;
+                continue;
+            };
             if let Some(guarantee) = self.guarantees.remove(&entry) {
                 self.pass_step();
                 self.cursor.is_start_open = false;
                 let is_match = self.cursor.filter().is_match(&guarantee);
+                if is_match {
+                    self.is_disputed = is_disputed;
+                }
                 return Ok(is_match.then_some(FinalPackage { guarantee, height, index }));
             }
             match entry.anchor_slot < self.update_start() && self.client.archive.is_some() {
@@ -169,6 +193,7 @@ impl LedgerFollower {
 
     fn pass_step(&mut self) {
         if let Some(Step { event, tree, position }) = self.steps.pop_front() {
+            self.certified.entry(event.entry.core).or_default().add_event(&event);
             self.cursor.trees.insert(event.entry.core, tree);
             self.cursor.position = self.cursor.position.max(position);
         }
@@ -365,6 +390,30 @@ impl LedgerFollower {
             self.merger.add_page(core, &page);
         }
         Ok(has_moved)
+    }
+
+    /// Tries once to read the events before the first step, of its anchor slot and all open ones.
+    async fn read_passed_events(&mut self) -> Result<(), Error> {
+        let (first_retained, Step { event, tree, position }) = (self.update_start(), self.steps[0]);
+        let Entry { core, anchor_slot, .. } = event.entry;
+        let first_slot =
+            anchor_slot.min(event.closed_end.max(self.cursor.first_slot).max(first_retained));
+        let end = (tree.event_count - 1, position);
+        match self.client.fetch_certified_packages(core, first_slot, end).await {
+            Ok(packages) => _ = self.certified.insert(core, packages),
+            Err(error) if error.is_archive_fault() => return Err(error),
+            // The guarantee may have been fetched before its slot expired.
+            Err(_) if anchor_slot < first_retained && self.client.archive.is_none() => {
+                return Err(self.create_expiry_error(first_retained));
+            }
+            Err(error) => {
+                tracing::warn!(%error, "cannot read the events before the cursor; retrying");
+                self.client.ledger.forget_preferred_peer();
+                self.client.sync_clock().await;
+                sleep(RETRY_DELAY).await;
+            }
+        }
+        Ok(())
     }
 
     /// Tries once to read the guarantee of the first step, with those of the next selected events.

@@ -7,7 +7,7 @@
 //! | `events` | Ranges of events, the events of anchor slots, and the verdict on a package |
 //! | `scan` | Reads the events of anchor slots page by page, and resumes in a backlog |
 //! | `certification` | The wait for one entry's certification |
-//! | `follower`, `merge`, `cursor` | The final order |
+//! | `follower`, `merge`, `cursor`, `duplicates` | The final order |
 //! | `offers` | Shows a receipt to the validators that lack its report |
 //! | `proof` | Finality proofs |
 //! | `evm` | Heads, voters and proofs for a contract |
@@ -16,6 +16,7 @@
 mod archival;
 mod certification;
 mod cursor;
+mod duplicates;
 mod events;
 mod evm;
 mod follower;

@@ -15,7 +15,7 @@ use coreguard_ledger::{FinalityProof, Header};
 use coreguard_protocol::{
     ChainView, Schedule, Slot, WorkPackageHash, codec::Encode, messages::kind,
 };
-use coreguard_simulation::{Cluster, ClusterConfig, HostIndex};
+use coreguard_simulation::{Cluster, ClusterConfig, FaultyPeer, HostIndex, RepeatedKey, Route};
 use futures::future::join;
 use tokio::time::{Instant, timeout};
 
@@ -316,5 +316,43 @@ fn follower_with_a_slow_clock_leaves_a_stale_bootstrap_peer() {
             cluster.create_client().follow_ledger(create_cursor(cluster, 0)).unwrap();
         let found = read_packages(&mut follower, expected.len()).await;
         assert_eq!(Vec::from_iter(found.iter().map(|package| package.2)), expected);
+    });
+}
+
+/// Returns whether each of the next `count` packages is disputed, and the cursor after each.
+async fn read_marks(follower: &mut LedgerFollower, count: usize) -> (Vec<bool>, Vec<LedgerCursor>) {
+    let (mut marks, mut cursors) = (Vec::new(), Vec::new());
+    for _ in 0..count {
+        read_packages(follower, 1).await;
+        marks.push(follower.is_disputed());
+        cursors.push(follower.cursor().clone());
+    }
+    (marks, cursors)
+}
+
+#[test]
+fn live_late_and_resumed_followers_mark_the_second_report_of_a_package() {
+    run(async |cluster| {
+        let client = cluster.create_client();
+        let mut live = client.follow_ledger(create_cursor(cluster, 0)).unwrap();
+        let (package, pair) = (certify_small(cluster, 0).await, cluster.get_pair(0));
+        certify_small(cluster, 0).await;
+        assert_eq!(read_marks(&mut live, 2).await.0, [false, false]);
+        let slot = package.signed.anchor_slot;
+        let forgery = cluster.forge(&package, RepeatedKey::PackageHash, pair, slot);
+        FaultyPeer::start(cluster, pair[0]).distribute(Route::Push, &[forgery]).await;
+        cluster.restart([pair[0]]).await;
+        assert_eq!(read_marks(&mut live, 1).await.0, [true]);
+        cluster.wait_slots(40).await;
+        certify_small(cluster, 0).await;
+        assert_eq!(read_marks(&mut live, 1).await.0, [false]);
+
+        let mut late = cluster.create_client().follow_ledger(create_cursor(cluster, 0)).unwrap();
+        let (marks, cursors) = read_marks(&mut late, 4).await;
+        assert_eq!(marks, [false, false, true, false]);
+        for (count, cursor) in (1..4).zip(cursors) {
+            let mut resumed = cluster.create_client().follow_ledger(cursor).unwrap();
+            assert_eq!(read_marks(&mut resumed, 4 - count).await.0, marks[count..]);
+        }
     });
 }
