@@ -1,7 +1,9 @@
 """The procedures of the operator guide, and the faults that `status` shows."""
 
 import re
+import shutil
 import signal
+import subprocess
 import time
 
 FAULT_FIELDS = [
@@ -25,6 +27,23 @@ def list_faults(cluster, *arguments):
     if not status["has_quorum"] or status.get("is_ledger_halted") is not False:
         faults |= {name: status.get(name) for name in ("has_quorum", "is_ledger_halted")}
     return faults
+
+
+def copy_backup(node, name="backup"):
+    """Copies the data directory of a validator, which may be running."""
+    path = node.directory / name
+    subprocess.run(["cp", "-a", node.data_directory, path], stderr=subprocess.DEVNULL)
+    return path
+
+
+def restore_backup(node, path):
+    """Follows steps 1 to 3 of "A lost disk". Without `path`, the directory is empty."""
+    if not node.has_exited():
+        node.stop(signal.SIGTERM)
+    shutil.rmtree(node.data_directory)
+    if path:
+        subprocess.run(["cp", "-a", path, node.data_directory], check=True)
+    node.start()
 
 
 def run_recovery(cluster, *arguments, attempt_count=3):

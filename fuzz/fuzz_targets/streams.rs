@@ -175,7 +175,7 @@ fn build_seeds() -> Vec<Vec<u8>> {
             &[kind::REPAIR_SHARDS],
             &[&(group[1], true, vec![RepairTarget::from(guarantee)]).encode()],
         ),
-        (&[kind::GET_REPAIR_STATUS], &[]),
+        (&[kind::GET_REPAIR_STATUS, kind::GET_FAULT_STATUS], &[]),
         (&[kind::GET_BUDGET_USE], &[&(core, [0_u8; 32]).encode()]),
         (&[kind::FIND_DELETED_EXPORTER], &[&guarantee.segments_root().encode()]),
         (&[kind::OFFER_SCHEDULE], &[&schedule.get_records(0, 1).encode()]),

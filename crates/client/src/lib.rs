@@ -56,6 +56,7 @@ mod read;
 mod read_retries;
 mod receipts;
 mod sampling;
+mod sampling_scope;
 mod segments;
 mod status;
 mod submit;
@@ -76,6 +77,7 @@ pub use local_run::LocalRun;
 pub use multipart::{FileError, FileJournal, FileOptions, FilePart, FileProgress, FileReceipt};
 pub use program_input::{is_program_input, may_have_program_input};
 pub use read::{compute_file_root, is_published_file};
+pub use sampling_scope::SamplingScope;
 pub use status::{NetworkStatus, ReplacedValidator, RollupStatus, ValidatorStatus};
 pub use submit::{
     AttemptError, Cause, ChainError, ChainJournal, ChainOptions, ChainSubmitter, ClockOffset,

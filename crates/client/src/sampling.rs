@@ -1,23 +1,31 @@
 //! Counts the holders of a few retained packages (CE 208 and 232).
 
-use std::{cmp::Reverse, collections::BTreeSet, ops::Range, slice};
+use std::{cmp::Reverse, collections::BTreeSet, future::ready, ops::Range, slice};
 
+use coreguard_ledger::EventKind;
 use coreguard_protocol::{
-    Epoch, MAX_CLOCK_SKEW, PeerDetails, Slot, ValIndex, VerifiedGuarantee,
-    messages::{ListPosition, ListRequest, ListResponse, list_weakest_slots},
+    Epoch, PeerDetails, Slot, ValIndex, VerifiedGuarantee,
+    messages::{FaultStatus, ListPosition, ListRequest, ListResponse},
 };
-use coreguard_request::{Fanout, methods::ListGuarantees};
+use coreguard_request::{
+    Fanout,
+    methods::{GetFaultStatus, ListGuarantees},
+};
 use coreguard_runtime::Clock;
 use futures::future::join_all;
 use parking_lot::Mutex;
+use tokio::time::timeout;
 
-use crate::{Client, Error, NetworkStatus, decisions::Decision};
+use crate::{
+    Client, Error, NetworkStatus, SamplingScope, client::REQUEST_TIMEOUT, decisions::Decision,
+};
 
 const CONCURRENT_LISTER_COUNT: usize = 4;
 /// The packages that one sample tries, since some are expiring or have no certificate.
 const MAX_CANDIDATE_COUNT: usize = 4;
-/// The same, for the packages with the fewest holders. Uncertified ones are among those.
-const MAX_WEAK_CANDIDATE_COUNT: usize = 8;
+/// The same, for the packages below a quorum of holders. Uncertified ones are among those.
+const MAX_WEAK_CANDIDATE_COUNT: usize = 64;
+const CONCURRENT_CANDIDATE_COUNT: usize = 8;
 
 impl Client {
     /// Returns up to `sample_count` packages from across the retention window, each with the number
@@ -27,8 +35,11 @@ impl Client {
         &self,
         sample_count: u32,
     ) -> Result<Vec<(VerifiedGuarantee, usize)>, Error> {
-        let (epoch, slot) = (&self.fetch_latest_epoch().await?, self.get_current_slot());
-        let oldest_slot = self.get_oldest_unexpiring_anchor().min(slot);
+        let epoch = &self.fetch_latest_epoch().await?;
+        if sample_count > 0 {
+            self.sync_retention().await;
+        }
+        let Range { start: oldest_slot, end: slot } = self.get_sampling_scope(epoch).anchor_slots;
         let tried_positions = &Mutex::new(BTreeSet::new());
         let take_sample = async |sample_index: u32| {
             let offset =
@@ -40,7 +51,7 @@ impl Client {
             let untried =
                 page.into_iter().filter(|&position| tried_positions.lock().insert(position));
             for position in untried.take(MAX_CANDIDATE_COUNT) {
-                if let Some(sample) = self.sample_package(epoch, &lister, position).await {
+                if let Some(sample) = self.sample_package(epoch, Some(&lister), position).await {
                     return Some(sample);
                 }
             }
@@ -50,12 +61,15 @@ impl Client {
     }
 
     /// As [`Self::sample_holder_counts`], for the package with the fewest holders in the slots in
-    /// which most validators of `status` are incomplete. It is `None` if all are complete.
+    /// which most validators of `status` are incomplete, or that they call unrecoverable. It is
+    /// `None` if they lack no shard.
     pub async fn find_weakest_package(
         &self,
         status: &NetworkStatus,
     ) -> Option<(VerifiedGuarantee, usize)> {
-        let (parameters, epoch) = (self.parameters(), &status.epoch);
+        let epoch = &status.epoch;
+        let (faults, ()) = tokio::join!(biased; self.fetch_faults(status), self.sync_retention());
+        let scope = self.get_sampling_scope(epoch);
         let fetch_page = |Range { start, end: end_slot }| {
             // A validator that is incomplete there may not list the packages that it has missed.
             let mut listers = self.shuffle_validators();
@@ -67,54 +81,79 @@ impl Client {
             if listers.iter().any(is_complete) {
                 listers.retain(is_complete);
             }
-            let first_slot = self.get_oldest_unexpiring_anchor().max(start).min(end_slot);
             self.fetch_any_page(
                 epoch,
                 listers,
-                ListRequest { first_slot, end_slot, core: None, after: None },
+                ListRequest { first_slot: start, end_slot, core: None, after: None },
             )
         };
-        let ranges = list_weakest_slots(status.repair_statuses.iter().flatten());
+        let ranges = scope.list_slots(status.repair_statuses.iter().flatten(), &faults);
         let (listers, pages): (Vec<_>, Vec<_>) =
             join_all(ranges.into_iter().map(fetch_page)).await.into_iter().flatten().unzip();
-        let positions = parameters.select_checked_positions(pages.clone());
+        let positions = scope.select_positions(pages.clone(), &faults);
         if positions.is_empty() {
             return None;
         }
         let counts = self.count_current_holders(epoch, &positions).await;
-        let mut candidates = Vec::from_iter(counts.holder_counts.into_iter().zip(positions));
-        candidates.retain(|&(holder_count, position)| {
-            holder_count >= parameters.quorum().min(counts.answer_count)
-                || status.slot >= parameters.get_decided_slot(position.anchor_slot)
-        });
+        let mut candidates = Vec::new();
+        for (count, position) in counts.holder_counts.into_iter().zip(positions) {
+            if scope.is_counted(position, count, counts.answer_count, ready(None)).await {
+                candidates.push((count, position));
+            }
+        }
         // A validator that is behind the ledger may refuse the whole request. It lacks the newest packages.
         candidates.sort_unstable_by_key(|&(count, position)| (count, Reverse(position)));
+        let weak_count =
+            candidates.partition_point(|&(count, _)| count < self.parameters().quorum());
+        candidates.truncate(weak_count + CONCURRENT_CANDIDATE_COUNT);
+        candidates.drain(weak_count.min(MAX_WEAK_CANDIDATE_COUNT)..weak_count);
         let take_sample = async |&(_, position): &(usize, ListPosition)| {
-            let page_index = pages.iter().position(|page| page.contains(&position))?;
-            self.sample_package(epoch, &listers[page_index], position).await
+            let page_index = pages.iter().position(|page| page.contains(&position));
+            self.sample_package(epoch, page_index.map(|index| &listers[index]), position).await
         };
-        let samples = join_all(candidates.iter().take(MAX_WEAK_CANDIDATE_COUNT).map(take_sample));
-        samples.await.into_iter().flatten().min_by_key(|&(_, holder_count)| holder_count)
+        for chunk in candidates.chunks(CONCURRENT_CANDIDATE_COUNT) {
+            let samples = join_all(chunk.iter().map(&take_sample)).await.into_iter().flatten();
+            if let Some(weakest) = samples.min_by_key(|&(_, holder_count)| holder_count) {
+                return Some(weakest);
+            }
+        }
+        None
     }
 
-    /// Verifies the guarantee that `lister` has listed at `position`, and counts its holders.
+    /// Returns the answer of each validator of `status` that has unrecoverable shards.
+    async fn fetch_faults(&self, status: &NetworkStatus) -> Vec<Option<FaultStatus>> {
+        let mut requests = Vec::new();
+        for (index, answer) in (0..).zip(&status.validators) {
+            let custody = answer.as_ref().ok().and_then(|answer| answer.custody);
+            if custody.is_some_and(|custody| custody.unrecoverable_shard_count > 0) {
+                let peer = status.epoch.get_validator(index).to_peer();
+                requests.push(self.call::<GetFaultStatus>(peer, &()));
+            }
+        }
+        join_all(requests).await.into_iter().map(Result::ok).collect()
+    }
+
+    /// Verifies the guarantee at `position`, which `lister` has listed, and counts its holders.
     async fn sample_package(
         &self,
         epoch: &Epoch,
-        lister: &PeerDetails,
+        lister: Option<&PeerDetails>,
         position: ListPosition,
     ) -> Option<(VerifiedGuarantee, usize)> {
-        let found = self.copy_listed(slice::from_ref(lister), [position].into()).await;
+        let found = self.copy_listed(lister.map_or(&[], slice::from_ref), [position].into()).await;
         let guarantee = found.ok()?.pop()?;
         let holder_count = self.count_required_holders(epoch, &guarantee).await?;
         Some((guarantee, holder_count))
     }
 
-    /// Returns the oldest anchor slot that is retained also by a validator whose clock is ahead.
-    fn get_oldest_unexpiring_anchor(&self) -> Slot {
-        let parameters = self.parameters();
-        parameters
-            .get_oldest_retained_anchor(parameters.get_slot(self.clock.now() + MAX_CLOCK_SKEW))
+    /// Fetches the ledger's head if the clock calls any slot expired. Most of the status is known even
+    /// if the head is not.
+    async fn sync_retention(&self) {
+        _ = timeout(REQUEST_TIMEOUT, self.skip_expired_anchors(0)).await;
+    }
+
+    fn get_sampling_scope(&self, epoch: &Epoch) -> SamplingScope<'_> {
+        SamplingScope::new(self.parameters(), epoch, self.get_ledger_head(), self.clock.now())
     }
 
     /// Returns the page of one of `listers`. It need not be complete, and none is during an outage.
@@ -140,21 +179,17 @@ impl Client {
         epoch: &Epoch,
         guarantee: &VerifiedGuarantee,
     ) -> Option<usize> {
-        let (parameters, position) = (self.parameters(), ListPosition::from(guarantee));
-        let is_decided =
-            self.get_current_slot() >= parameters.get_decided_slot(position.anchor_slot);
+        let position = ListPosition::from(guarantee);
         let counts = self.count_current_holders(epoch, &vec![position]).await;
-        if counts.answer_count == 0 || position.anchor_slot < self.get_oldest_unexpiring_anchor() {
-            return None;
-        }
-        let holder_count = counts.holder_counts[0];
-        if holder_count >= parameters.quorum().min(counts.answer_count) {
-            return Some(holder_count);
-        }
-        // A recent package may still be on its way to its holders, and those of a pending one are silent.
-        let is_required = is_decided
-            && (self.look_up_decisions(slice::from_ref(guarantee)).await.get(&position))
-                .is_none_or(|decision| matches!(decision, Decision::Certified(_)));
-        is_required.then_some(holder_count)
+        let decision = async {
+            Some(match self.look_up_decisions(slice::from_ref(guarantee)).await.get(&position)? {
+                Decision::Certified(_) => EventKind::Certified,
+                Decision::Pending => EventKind::Undecided,
+                Decision::Dropped => EventKind::Dropped,
+            })
+        };
+        let (scope, holder_count) = (self.get_sampling_scope(epoch), counts.holder_counts[0]);
+        let is_counted = scope.is_counted(position, holder_count, counts.answer_count, decision);
+        is_counted.await.then_some(holder_count)
     }
 }

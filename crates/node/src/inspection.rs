@@ -2,15 +2,19 @@
 
 use std::{ops::Range, sync::Arc};
 
+use coreguard_ledger::EventKind;
 use coreguard_protocol::{
-    CoreIndex, PeerDetails, Refusal, Slot, VerifiedGuarantee,
-    messages::{GuaranteeKey, ListPosition, ListRequest},
+    CoreIndex, PeerDetails, Reason, Refusal, Slot, VerifiedGuarantee,
+    messages::{FaultStatus, GuaranteeKey, ListPosition, ListRequest},
 };
 use coreguard_request::methods::{Method, ReplyOf, RequestOf};
 use coreguard_runtime::{Clock, Pool, run_blocking};
 
 use crate::{
-    Node, RosterConnections, chain::Peers, custody::decode_guarantee, request::RequestError,
+    Node, RosterConnections,
+    chain::Peers,
+    custody::{decode_guarantee, find_decision},
+    request::RequestError,
 };
 
 impl Node {
@@ -77,6 +81,29 @@ impl Node {
         let catalog = self.server.custody.catalog.clone();
         let check = move || catalog.check_shards(&positions);
         run_blocking(Pool::Short, check).await.map_err(|error| error.0)
+    }
+
+    /// Returns what the ledger has decided about the report at `position`, or `None` if its slot is open
+    /// or this validator lacks the events. It fails unless the report is stored, and asks no peer.
+    pub async fn find_decision(
+        &self,
+        position: ListPosition,
+    ) -> Result<Option<EventKind>, Refusal> {
+        let (catalog, ledger) = (self.server.custody.catalog.clone(), self.server.ledger.clone());
+        let head = self.server.chain.get_ledger_head();
+        let is_complete =
+            head.is_some_and(|head| position.anchor_slot >= head.get_complete_start());
+        let find = move || -> Result<_, RequestError> {
+            let core = catalog.find_at(position)?.ok_or(Reason::NotFound)?.entry.core;
+            let decision = find_decision(&ledger, core, position);
+            Ok(decision.filter(|&kind| is_complete || kind != EventKind::Dropped))
+        };
+        run_blocking(Pool::Short, find).await.map_err(|error| error.0)
+    }
+
+    /// Returns its unrecoverable packages and overloaded cores, as it names them to peers.
+    pub fn get_fault_status(&self) -> FaultStatus {
+        self.server.get_fault_status()
     }
 
     /// Returns the reply of `peer`, or `None` if it refuses or does not answer. Must be called inside

@@ -49,6 +49,7 @@ mod timing;
 
 pub use chain::RosterConnections;
 pub use config::{Config, ConfigError, ImportPath, RpcSettings, Settings, ShardRelay};
+pub use coreguard_ledger::EventKind;
 pub use environment::{Environment, LedgerProbe, TaskGate};
 pub use events::{CpuTimes, Event, Milestone, Timeline};
 pub use ledger::{EventStore, Gap, LedgerStatus};

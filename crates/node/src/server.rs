@@ -5,7 +5,7 @@ use std::{panic::AssertUnwindSafe, sync::Arc};
 use coreguard_network::{Endpoint, IncomingCall};
 use coreguard_protocol::{
     Reason, Refusal,
-    messages::{NodeStatus, ProcessInfo, kind},
+    messages::{FaultStatus, NodeStatus, ProcessInfo, kind},
 };
 use coreguard_request::{Method, methods};
 use futures::{FutureExt, future::BoxFuture};
@@ -122,6 +122,21 @@ impl Server {
         call.receive().await?;
         let uptime_ms = self.start_instant.elapsed().as_millis() as u64;
         call.reply(&ProcessInfo { uptime_ms, version: env!("CARGO_PKG_VERSION").into() }).await
+    }
+
+    pub fn get_fault_status(&self) -> FaultStatus {
+        FaultStatus {
+            unrecoverable_positions: self.synchronizer.list_unrecoverable(),
+            overloads: self.guarantor.list_overloads(),
+        }
+    }
+
+    async fn serve_fault_status(
+        &self,
+        mut call: Call<'_, methods::GetFaultStatus>,
+    ) -> Result<(), RequestError> {
+        call.receive().await?;
+        call.reply(&self.get_fault_status()).await
     }
 
     async fn handle(&self, request: &mut Request) -> Result<(), RequestError> {
@@ -245,6 +260,7 @@ impl Server {
             GetProcessInfo: Anyone => self.serve_process_info,
             ListDisconnectedPeers: Anyone => peers.serve_disconnected_peers,
             GetCoreQueue: Anyone => guarantor.serve_queue,
+            GetFaultStatus: Anyone => self.serve_fault_status,
             GetBudgetUse: Anyone => guarantor.serve_budget_use,
             GetGuarantorLoad: Anyone => guarantor.serve_load,
             ExchangeAddresses: Anyone => addresses.handle_exchange,

@@ -109,6 +109,7 @@ define_methods! {
     ListDisconnectedPeers = LIST_DISCONNECTED_PEERS:
         () => Encoded<BTreeSet<ValIndex>, MAX_INDEX_SET_LEN>;
     GetCoreQueue = GET_CORE_QUEUE: Small<CoreIndex> => Small<CoreQueue>;
+    GetFaultStatus = GET_FAULT_STATUS: () => Small<FaultStatus>;
     GetBudgetUse = GET_BUDGET_USE: Small<(CoreIndex, Public)> => Small<BudgetUse>;
     GetGuarantorLoad = GET_GUARANTOR_LOAD: Small<Public> => Small<GuarantorLoad>;
     GetSchedule = GET_SCHEDULE: Small<EpochIndex> => Records;

@@ -45,6 +45,7 @@
  * @property {number[]} skewed
  * @property {number[]} syncing
  * @property {number[]} silent
+ * @property {number | null} insufficient_holder_count
  * @property {number | null} checked_slot
  * @property {Stall[]} stalls
  *
@@ -67,6 +68,7 @@
  * @property {number} height Zero before the first block.
  * @property {number} age_ms
  * @property {boolean} is_halted
+ * @property {number} first_retained_slot
  *
  * @typedef {object} Dashboard
  * @property {string} network_id
@@ -110,6 +112,7 @@
  * @property {{ checked_slot: number, holder_count: number, denial_count: number } | null} holders
  * @property {number | null} first_admission_ms
  * @property {number | null} quorum_ms
+ * @property {boolean} has_quorum
  * @property {boolean} has_missed_quorum
  * @property {Peer[]} guarantors
  * @property {Timeline[]} timelines Oldest first.

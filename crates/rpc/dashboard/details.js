@@ -33,7 +33,9 @@ export function renderDetails(dashboard, hash) {
   const packages = details.packages.filter((entry) => !hash || formatHash(entry.package_hash) === hash);
   if (hash && packages.length === 0) {
     const reason =
-      dashboard.slot >= details.expiry_slot ? ` Its retention ended at slot ${details.expiry_slot}.` : "";
+      slot < dashboard.ledger.first_retained_slot
+        ? ` Its retention ended at slot ${details.expiry_slot}.`
+        : "";
     return setContent(
       "details",
       createVerdict(["unknown", `This validator no longer has ${hash}.${reason}`]),
@@ -124,12 +126,13 @@ function describeEvidence(dashboard, entry) {
  * @param {Dashboard} dashboard
  * @param {Package} entry
  */
-function describeQuorum({ quorum, parameters }, { state, guarantee, holders, quorum_ms }) {
+function describeQuorum({ quorum, parameters }, { state, guarantee, holders, has_quorum, quorum_ms }) {
   if (quorum_ms !== null) return `A quorum assured it ${formatDuration(quorum_ms)} into the slot.`;
   if (!holders) return guarantee && "The peers have not been asked for their shards yet.";
   const { checked_slot, holder_count, denial_count } = holders;
   const count = `In slot ${checked_slot}, ${holder_count} validators held their shards, and the quorum is ${quorum}.`;
   if (holder_count >= quorum) return count;
+  if (has_quorum) return `The ledger has certified it. ${count}`;
   const silentCount = parameters.validator_count - holder_count - denial_count;
   const rest = `${count} Of the others, ${denial_count} had no shard and ${silentCount} did not answer.`;
   return state === "guaranteed" && holder_count + silentCount >= quorum

@@ -78,7 +78,7 @@ export function describeOutage(health, quorum, core) {
  * @param {number} quorum
  */
 function describeHealth(
-  { verdict, working_count, unreachable, failing_disks, skewed, syncing, silent },
+  { verdict, working_count, unreachable, failing_disks, skewed, syncing, silent, insufficient_holder_count },
   quorum,
 ) {
   if (verdict === "no_schedule") return "No schedule: no record covers this slot. Check the authority.";
@@ -100,6 +100,8 @@ function describeHealth(
       ([label, indices]) => ` ${label}: validator${indices.length > 1 ? "s" : ""} ${formatIndices(indices)}.`,
     );
   const summary = `Working validators: ${working_count}, and a certificate needs ${quorum}.`;
+  if (insufficient_holder_count !== null)
+    causes.push(` A package has only ${insufficient_holder_count} reachable holders.`);
   return `${VERDICT_LABELS[verdict][1]}. ${summary}${causes.join("")}`;
 }
 

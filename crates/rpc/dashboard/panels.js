@@ -220,10 +220,10 @@ function createProblems(dashboard, selection) {
  * A refused package has no cell.
  * @param {Dashboard} dashboard
  */
-function createRefusals({ overloads }) {
+function createRefusals({ overloads, slots }) {
   const cores = formatIndices(overloads.map(({ core }) => core));
   const note = createNote(
-    `Submissions were refused or cancelled on core${overloads.length > 1 ? "s" : ""} ${cores}. Select a cell for the counts.`,
+    `Submissions were refused or cancelled on core${overloads.length > 1 ? "s" : ""} ${cores} in the last ${slots.length} slots. Select a cell for the counts.`,
   );
   return overloads.length > 0 ? [createElement("p", {}, note)] : [];
 }

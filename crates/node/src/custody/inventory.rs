@@ -8,6 +8,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     mem,
     ops::Range,
+    sync::Arc,
     time::Duration,
 };
 
@@ -18,7 +19,7 @@ use coreguard_protocol::{
     },
 };
 use coreguard_request::methods::{GetCustodyStatus, GetRepairStatus};
-use coreguard_runtime::{Pool, run_blocking};
+use coreguard_runtime::{Pool, run_blocking, sleep_approximately};
 use futures::{Stream, StreamExt, stream};
 use parking_lot::Mutex;
 use rangemap::RangeSet;
@@ -28,11 +29,17 @@ use super::{
     Synchronizer,
     catalog::to_list_position,
     recoverability::{Verdict, Verdicts},
+    throughput::Amount,
+    transfers::Lookup,
 };
 use crate::request::{Call, RequestError};
 
 /// One job scans the index for about 10 ms at full load.
 const SLOTS_PER_SCAN: Slot = 256;
+/// The most guarantees that are read for one estimate of the length of the missing shards.
+const MAX_SAMPLE_COUNT: usize = 1_024;
+/// The pause after an estimate is at least this multiple of its duration.
+const SAMPLE_PAUSE_FACTOR: u32 = 50;
 
 #[derive(Default)]
 pub struct Inventory {
@@ -65,6 +72,8 @@ struct State {
     has_overtaken: bool,
     /// `None` until every slot has been counted.
     summary: Option<Summary>,
+    /// Shards from across all that were missing at the last estimate.
+    sample: Amount,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -104,6 +113,17 @@ impl State {
             self.missing_counts.extract_if(anchors, |_, _| true).collect();
         self.total_count -= removed.values().sum::<usize>();
         removed
+    }
+
+    /// Returns the anchor slots of every `step`th missing shard, each with the index of its first one.
+    fn select_sampled_slots(&self, step: usize) -> Vec<(Slot, usize)> {
+        let mut index = step / 2;
+        let select = |(&slot, &count): (&Slot, &usize)| {
+            let selected = (index < count).then_some((slot, index));
+            index = (index + step - count % step) % step;
+            selected
+        };
+        self.missing_counts.iter().filter_map(select).collect()
     }
 
     fn summarize(&self, verdicts: &Verdicts) -> Summary {
@@ -221,15 +241,53 @@ impl Synchronizer {
             ranges.into_iter().map(|each| each.start.max(oldest_anchor)..each.end.min(end));
 
         let missing_shard_count = summary.unwrap_or_default().missing_count as u64;
+        let sample = self.inventory.state.lock().sample;
         let (now, throughput) = (Instant::now(), self.transfers.throughput.lock());
         let get_rate = |seconds| throughput.get_rate(now, Duration::from_secs(seconds));
         RepairStatus {
             incomplete_slots: merge_slot_ranges(ranges.collect()),
             missing_shard_count,
-            missing_bytes: throughput.estimate_len(missing_shard_count),
+            missing_bytes: sample.len.saturating_mul(missing_shard_count)
+                / sample.shard_count.max(1),
             restored_shards_per_minute: get_rate(60).shard_count,
             restored_bytes_per_second: get_rate(1).len,
         }
+    }
+
+    /// Keeps the estimate of the missing bytes current. The index has no length of a missing shard, and
+    /// those that repair has looked up are only the newest.
+    pub(super) async fn estimate_backlog(self: Arc<Self>) {
+        loop {
+            let start_instant = Instant::now();
+            if let Ok(sample) = self.sample_missing().await {
+                self.inventory.state.lock().sample = sample;
+            }
+            let pause = start_instant.elapsed() * SAMPLE_PAUSE_FACTOR;
+            sleep_approximately(pause.max(self.chain.timing.slot)).await;
+        }
+    }
+
+    async fn sample_missing(&self) -> Result<Amount, RequestError> {
+        let (step, slots) = {
+            let state = self.inventory.state.lock();
+            let step = state.total_count.div_ceil(MAX_SAMPLE_COUNT).max(1);
+            (step, state.select_sampled_slots(step))
+        };
+        let mut sample = Amount::default();
+        for (slot, first_index) in slots {
+            let missing = self.list_missing(slot..slot + 1).await?;
+            let mut positions = Vec::from_iter(missing.into_iter().skip(first_index).step_by(step));
+            positions.retain(|&position| {
+                !self.inventory.verdicts.lock().get(position).is_some_and(Verdict::is_unrecoverable)
+            });
+            for lookup in self.look_up(positions).await? {
+                if let Lookup::ShardMissing(guarantee) = lookup {
+                    let len = guarantee.get_commitment(self.chain.parameters()).get_shard_len();
+                    sample.add(Amount { shard_count: 1, len: len as u64 });
+                }
+            }
+        }
+        Ok(sample)
     }
 
     /// Brings the counts up to date with everything that was stored before the call.
@@ -267,9 +325,6 @@ impl Synchronizer {
         }
         let (verdicts, mut state) = (inventory.verdicts.lock(), inventory.state.lock());
         state.summary = Some(state.summarize(&verdicts));
-        if state.total_count == 0 {
-            self.transfers.throughput.lock().clear_sample();
-        }
         if !state.queue.is_empty() {
             inventory.slot_queued.notify_one();
         }
@@ -330,6 +385,14 @@ mod tests {
             slot
         };
         assert_eq!(Vec::from_iter((10..17).map(pop_slot)), [3, 10, 2, 12, 1, 14, 0]);
+    }
+
+    #[test]
+    fn sample_is_spread_over_the_missing_shards_of_all_slots() {
+        let missing_counts = [(0, 1), (1, 9), (2, 1), (3, 1), (4, 3)].into();
+        let state = State { missing_counts, ..State::default() };
+        assert_eq!(state.select_sampled_slots(4), [(1, 1), (2, 0), (4, 2)]);
+        assert_eq!(state.select_sampled_slots(1).len(), 5);
     }
 
     #[test]

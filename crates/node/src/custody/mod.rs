@@ -73,6 +73,7 @@ pub use self::{
     handover::VerifiedHandover,
     progress::{SyncProgress, load_state},
     record::{AssurableShard, decode_guarantee},
+    recoverability::find_decision,
     retirement::Retirement,
     synchronizer::Synchronizer,
     transfers::{Claim, Claims, get_total_len},

@@ -14,8 +14,8 @@ use std::{
 
 use coreguard_ledger::{CoreHistory, Entry, EventKind};
 use coreguard_protocol::{
-    PeerDetails, Slot, ValIndex, list_tenures_since,
-    messages::{ListPosition, MAX_REQUESTED_POSITIONS},
+    CoreIndex, PeerDetails, Slot, ValIndex, list_tenures_since,
+    messages::{FaultStatus, ListPosition, MAX_REQUESTED_POSITIONS},
 };
 use coreguard_request::methods::CheckShards;
 use coreguard_runtime::{Pool, run_blocking, sleep_approximately};
@@ -189,19 +189,47 @@ impl Catalog {
     /// stored report at `position` has closed without its certification. It blocks on the disk.
     pub(super) fn find_outcome(&self, ledger: &Ledger, position: ListPosition) -> Option<Verdict> {
         let core = self.find_at(position).ok()??.entry.core;
-        let is_selected = |entry: &Entry| entry.report_hash == position.report_hash.0;
-        let find =
-            |history: &CoreHistory| history.find_slot_events(position.anchor_slot, is_selected);
-        let found = ledger.query_events(core, find).filter(|found| found.is_complete)?;
-        // A faulty leader can list a report hash with other fields too.
-        let has_kind = |kind| found.events.values().any(|(_, event)| event.kind == kind);
-        let verdict =
-            if has_kind(EventKind::Undecided) { Verdict::Pending } else { Verdict::Uncertified };
-        (!has_kind(EventKind::Certified)).then_some(verdict)
+        match find_decision(ledger, core, position)? {
+            EventKind::Certified => None,
+            EventKind::Undecided => Some(Verdict::Pending),
+            EventKind::Dropped => Some(Verdict::Uncertified),
+        }
+    }
+}
+
+/// Returns what the stored events say about the report of `core` at `position`. One without an event in
+/// a closed slot is [`EventKind::Dropped`]. It blocks on the disk.
+pub fn find_decision(
+    ledger: &Ledger,
+    core: CoreIndex,
+    position: ListPosition,
+) -> Option<EventKind> {
+    let is_selected = |entry: &Entry| entry.report_hash == position.report_hash.0;
+    let find = |history: &CoreHistory| history.find_slot_events(position.anchor_slot, is_selected);
+    let found = ledger.query_events(core, find)?;
+    // A faulty leader can list a report hash with other fields too.
+    let has_kind = |kind| found.events.values().any(|(_, event)| event.kind == kind);
+    match () {
+        () if has_kind(EventKind::Certified) => Some(EventKind::Certified),
+        () if !found.is_complete => None,
+        () if has_kind(EventKind::Undecided) => Some(EventKind::Undecided),
+        () => Some(EventKind::Dropped),
     }
 }
 
 impl Synchronizer {
+    /// Returns [`FaultStatus::unrecoverable_positions`].
+    pub fn list_unrecoverable(&self) -> Vec<ListPosition> {
+        use Verdict::{HandoverOnly, NeedsFormerHolders, TooFewHolders};
+        (self.inventory.verdicts.lock().entries.iter().rev())
+            .filter(|(_, entry)| {
+                matches!(entry.0, NeedsFormerHolders | TooFewHolders | HandoverOnly)
+            })
+            .map(|(&position, _)| position)
+            .take(FaultStatus::MAX_POSITION_COUNT)
+            .collect()
+    }
+
     pub(super) async fn poll_holders(self: Arc<Self>) {
         let parameters = self.chain.parameters();
         let pause = self.chain.timing.poll_query_interval * parameters.validator_count.into();

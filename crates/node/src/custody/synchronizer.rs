@@ -64,6 +64,7 @@ impl Synchronizer {
         supervisor.spawn_service("open slots", this.clone().follow_open_slots());
         supervisor.spawn_service("candidates", this.clone().follow_candidates());
         supervisor.spawn_service("recoverability", this.clone().poll_holders());
+        supervisor.spawn_service("backlog estimate", this.clone().estimate_backlog());
         supervisor.spawn_service("parents", this.clone().keep_parents());
         supervisor.spawn_service("revalidation", this.clone().revalidate_guarantees());
         supervisor.spawn_service("store maintenance", this.clone().maintain_store());

@@ -1,4 +1,4 @@
-//! Counts the shards that repair restores, and estimates the length of those that are missing.
+//! Counts the shards that repair restores.
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -28,8 +28,6 @@ pub struct Throughput {
     pub restored: Amount,
     /// The time of each recent commit, with `restored` before it.
     commits: VecDeque<(Instant, Amount)>,
-    /// The missing shards that have been looked up since none was missing.
-    sample: Amount,
 }
 
 impl Throughput {
@@ -37,19 +35,6 @@ impl Throughput {
         self.commits.drain(..self.count_expired(now));
         self.commits.push_back((now, self.restored));
         self.restored.add(amount);
-    }
-
-    pub fn record_missing(&mut self, shard_len: usize) {
-        self.sample.add(Amount { shard_count: 1, len: shard_len as u64 });
-    }
-
-    pub fn clear_sample(&mut self) {
-        self.sample = Amount::default();
-    }
-
-    /// Returns the length of `shard_count` missing shards.
-    pub fn estimate_len(&self, shard_count: u64) -> u64 {
-        self.sample.len.checked_div(self.sample.shard_count).unwrap_or(0) * shard_count
     }
 
     /// Returns what is restored during `duration` at the recent rate.

@@ -78,15 +78,7 @@ impl Synchronizer {
             decode_guarantee(&record).map(Lookup::ShardMissing)
         };
         let job = move || positions.into_iter().map(look_up).collect::<Result<Vec<_>, _>>();
-        let lookups = run_blocking(Pool::Short, job).await?;
-        let mut throughput = self.transfers.throughput.lock();
-        for lookup in &lookups {
-            if let Lookup::ShardMissing(guarantee) = lookup {
-                let commitment = guarantee.get_commitment(self.chain.parameters());
-                throughput.record_missing(commitment.get_shard_len());
-            }
-        }
-        Ok(lookups)
+        run_blocking(Pool::Short, job).await
     }
 
     /// Copies the shard of `guarantee` from a signer's cache or another holder of this index, unless it

@@ -1,16 +1,19 @@
 //! Counts and logs the packages that each core has lost to overload.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{cmp::Reverse, collections::BTreeMap, sync::Arc};
 
-use coreguard_protocol::{CoreIndex, Reason, Refusal, Slot, messages::CoreQueue};
+use coreguard_protocol::{
+    CoreIndex, Reason, Refusal, Slot,
+    messages::{CoreQueue, FaultStatus},
+};
 use parking_lot::Mutex;
 
-use super::scheduler::Phase;
+use super::{Guarantor, scheduler::Phase};
 use crate::chain::Chain;
 
 pub struct OverloadCounters {
     chain: Arc<Chain>,
-    /// With the slot of each core's last log line.
+    /// With the slot of each core's last count.
     cores: Mutex<BTreeMap<CoreIndex, (CoreQueue, Option<Slot>)>>,
 }
 
@@ -57,5 +60,21 @@ impl OverloadCounters {
                 "a core is offered more packages than it can take"
             );
         }
+    }
+}
+
+impl Guarantor {
+    /// Returns [`FaultStatus::overloads`].
+    pub fn list_overloads(&self) -> Vec<(CoreIndex, Slot, CoreQueue)> {
+        let queues = self.list_core_queues();
+        let cores = self.overload.cores.lock();
+        let mut overloads = Vec::from_iter(
+            queues
+                .into_iter()
+                .filter_map(|(core, queue)| Some((core, cores.get(&core)?.1?, queue))),
+        );
+        overloads.sort_by_key(|&(_, slot, _)| Reverse(slot));
+        overloads.truncate(FaultStatus::MAX_OVERLOAD_COUNT);
+        overloads
     }
 }

@@ -134,6 +134,8 @@ pub const GET_PROCESS_INFO: u8 = 249;
 pub const LIST_DISCONNECTED_PEERS: u8 = 248;
 /// `-> Core Index`, `<- CoreQueue`.
 pub const GET_CORE_QUEUE: u8 = 242;
+/// `-> FIN`, `<- FaultStatus`. Release 0.3.0 refuses that request as malformed.
+pub const GET_FAULT_STATUS: u8 = 243;
 /// `-> Core Index ++ Builder Key`, `<- BudgetUse`.
 pub const GET_BUDGET_USE: u8 = 240;
 /// `-> Builder Key`, `<- GuarantorLoad`.

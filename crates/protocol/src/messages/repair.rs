@@ -5,7 +5,7 @@ use std::{ops::Range, time::Duration};
 use coreguard_coding::Commitment;
 use jam_std_common::max_bundle_size;
 
-use super::{CustodyStatus, ListPosition, MAX_REQUESTED_POSITIONS, ShardParts};
+use super::{CoreQueue, CustodyStatus, ListPosition, MAX_REQUESTED_POSITIONS, ShardParts};
 use crate::{
     CoreIndex, Hash, Parameters, Reason, Slot, ValIndex, VerifiedGuarantee,
     codec::{Decode, Encode},
@@ -121,6 +121,24 @@ impl From<Option<ShardParts>> for RepairReply {
     fn from(shard: Option<ShardParts>) -> Self {
         shard.map_or(Self::Unavailable, Self::Shard)
     }
+}
+
+/// The packages and cores that a validator names to monitors. [`CustodyStatus`] only counts the
+/// former, and [`CoreQueue`] has no time.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
+pub struct FaultStatus {
+    /// The newest reports whose shard it lacks because too few validators hold theirs, apart from
+    /// those that the ledger has dropped or left pending.
+    pub unrecoverable_positions: Vec<ListPosition>,
+    /// The cores on which it has last refused or cancelled a package, each with the slot of that.
+    pub overloads: Vec<(CoreIndex, Slot, CoreQueue)>,
+}
+
+impl FaultStatus {
+    /// The most `unrecoverable_positions`.
+    pub const MAX_POSITION_COUNT: usize = 16;
+    /// The most `overloads`.
+    pub const MAX_OVERLOAD_COUNT: usize = 8;
 }
 
 /// What a validator says about its backlog of missing shards.

@@ -25,6 +25,7 @@ test("a certified package stays certified in an outage, and a lookup needs no pe
   const { page, errors } = await openPage(context, devnet.getUrl(observer));
   await waitForText(page, "#tiles", "Healthy");
   const { package_hash, anchor_slot } = await devnet.submitPackage(1);
+  const height = await devnet.fetchMetric(observer, "ledger_height");
   await waitForText(page, "#details", new RegExp(`${package_hash}.*${CERTIFIED}`));
   assert.equal(await page.textContent("#details-title"), `Core 1, slot ${anchor_slot}`);
   assert.deepEqual(errors, []);
@@ -37,6 +38,7 @@ test("a certified package stays certified in an outage, and a lookup needs no pe
   await waitForText(guarantor.page, "#details", new RegExp(`${package_hash}.*Erasure-code`));
   await checkLayouts(guarantor.page, "stages");
 
+  await waitUntil(async () => (await devnet.fetchMetric(observer, "ledger_height")) > height + 5);
   for (const index of [...(await devnet.fetchGuarantors(1)), ...peers]) await devnet.killValidator(index);
   await waitForText(page, "#health", /^No quorum\. Working validators: 1,/);
   assert.match(await page.innerText("#tiles"), /Certified on time\s+Halted/);
@@ -59,11 +61,11 @@ test("a certified package stays certified in an outage, and a lookup needs no pe
     }),
   );
 
-  // A restart loses the evidence of the quorum, and silent validators are no evidence against it.
+  // A restart loses the timing but not the ledger, and silent validators are no evidence against it.
   await devnet.killValidator(observer);
   await devnet.restartValidator(observer);
   await searchHash(page, package_hash);
-  await waitForText(page, "#details", /Guaranteed, quorum unknown\..* 5 did not answer.* may be certified/);
+  await waitForText(page, "#details", /Certified, timing unknown\. The ledger has certified it\./);
 });
 
 test("a lost quorum is the stated cause, and a package has one state until it is certified", async (context) => {

@@ -51,23 +51,44 @@ test("a core that refuses packages is overloaded, and its rate limit is named", 
   await checkLayouts(pages[0], "overloaded");
 });
 
+test("an overload outlasts its rotation, and shows on a page that opens later", async (context) => {
+  const devnet = await Devnet.start(context, { slotMs: 6000, rotationSlots: 5 });
+  // The refusals must end in their rotation, so that the next guarantors have none.
+  await devnet.waitForSlot(0, 5);
+  devnet.startBurst(0, 14, 8_000_000);
+  const fetchCount = (/** @type {number} */ index) =>
+    devnet.fetchMetric(index, 'rate_limited_packages_total{core="0"}');
+  await waitUntil(async () => (await Promise.all([0, 1, 2, 3, 4, 5].map(fetchCount))).some(Boolean));
+  devnet.stopSubmissions();
+  const slot = await devnet.fetchSlot(0);
+  await devnet.waitForSlot(0, slot - (slot % 5) + 5);
+  const { page } = await openPage(context, devnet.getUrl(0));
+  await waitForText(page, "#health", /Core 0 is overloaded.*refused as RateLimited/);
+  await waitForText(page, "#problems", /on core 0 in the last \d+ slots/);
+});
+
 test("an expired package that had no quorum differs from one that had", async (context) => {
   const devnet = await Devnet.start(context, SHORT_RETENTION);
-  const { page } = await openPage(context, devnet.getUrl(0));
+  const [observer, signer] = await devnet.fetchGuarantors(0);
+  const { page } = await openPage(context, devnet.getUrl(observer));
   const certified = await devnet.submitPackage(0);
   await waitForText(page, "#details", new RegExp(`${certified.package_hash}[^.]*Certified`));
-  // Each core keeps two guarantors, and four validators are no quorum.
-  for (const core of [0, 1]) devnet.setDiskFailing((await devnet.fetchGuarantors(core))[2], true);
-  devnet.startSubmission(0);
+  // Two holders are too few for a repair, so the package is never certified.
+  const failing = [0, 1, 2, 3, 4, 5].filter((index) => index !== observer && index !== signer);
+  for (const index of failing) devnet.setDiskFailing(index, true);
+  for (const core of [0, 1]) devnet.startSubmission(core, "--timeout-secs=10");
   await waitForText(page, "#details", /No quorum\. In slot/);
   const title = await page.innerText("#details-title");
   const [core, slot] = title.match(/\d+/g)?.map(Number) ?? assert.fail(title);
-  await page.goto(`${devnet.getUrl(0)}#core=${core}&slot=${slot}`);
+  await page.goto(`${devnet.getUrl(observer)}#core=${core}&slot=${slot}`);
+  // Expiry needs the ledger. The guarantors no longer push the shards after this slot.
+  await devnet.waitForSlot(observer, slot + 30);
+  for (const index of failing) devnet.setDiskFailing(index, false);
   await waitForText(page, "#details", /Its retention ended/);
   assert.match(await page.innerText("#details"), /Expired without a quorum\./);
   await checkLayouts(page, "expired-without-quorum");
 
-  await page.goto(`${devnet.getUrl(0)}#core=0&slot=${certified.anchor_slot}`);
+  await page.goto(`${devnet.getUrl(observer)}#core=0&slot=${certified.anchor_slot}`);
   await waitForText(page, "#details", new RegExp(`${certified.package_hash}.*Expired\\..*It had a quorum`));
 });
 

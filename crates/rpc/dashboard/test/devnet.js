@@ -184,6 +184,10 @@ export class Devnet {
     for (const command of commands) this.#spawnCommand(command).stderr.resume();
   }
 
+  stopSubmissions() {
+    for (const { child } of this.#processes) if (child.spawnargs.includes("submit")) child.kill();
+  }
+
   /**
    * Returns the output of `coreguard status`, or `undefined` if the command fails.
    * @returns {Promise<NetworkStatus | undefined>}
@@ -251,6 +255,11 @@ export class Devnet {
       assert.equal(child.exitCode, null, `validator ${index} has exited:\n${output}`);
       return this.#isListening(index);
     });
+  }
+
+  /** @param {number} index A validator that has stopped. */
+  deleteData(index) {
+    rmSync(join(this.#directory, `validator-${index}/data`), { recursive: true });
   }
 
   /**

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { Devnet, waitUntil } from "./devnet.js";
-import { checkLayouts, openPage, waitForText } from "./page.js";
+import { checkLayouts, openPage, searchHash, waitForText } from "./page.js";
 
 const MISSED_PACKAGE_COUNT = 16;
 
@@ -54,4 +54,27 @@ test("the fewest holders, the backlog and its remaining time follow an outage", 
     const status = await fetchStatus();
     return status?.fewest_holders === 12 && status.repair_remaining_secs === 0;
   });
+});
+
+test("a refill degrades the network, and does not change the state of a certified package", async (context) => {
+  const devnet = await Devnet.start(context, { slotMs: 1000, rotationSlots: 5 });
+  const { package_hash, anchor_slot } = await devnet.submitPackage(0, { fileLen: 8_000_000 });
+  for (let index = 0; index < 4; index++) await devnet.submitPackage(index % 2, { fileLen: 8_000_000 });
+  await devnet.waitForSlot(0, anchor_slot + 40);
+  await devnet.killValidator(0, "SIGTERM");
+  await devnet.restartValidator(0);
+  for (const index of [4, 5]) await devnet.killValidator(index);
+  for (const index of [4, 5]) {
+    devnet.deleteData(index);
+    devnet.appendConfig(index, "\nrepair_mbit = 1\n");
+    await devnet.restartValidator(index);
+  }
+
+  const { page } = await openPage(context, devnet.getUrl(0));
+  await waitForText(page, "#tiles", /NetworkDegraded6 of 6 work.*a package4 of 6/);
+  await waitForText(page, "#health", "A package has only 4 reachable holders.");
+  await searchHash(page, package_hash);
+  await waitForText(page, "#details", /Certified, timing unknown\. The ledger has certified it\./);
+  assert.equal((await devnet.fetchStatus({ sampleCount: 1 }))?.fewest_holders, 4);
+  assert.equal(await devnet.fetchMetric(0, "fewest_holders"), 4);
 });

@@ -10,6 +10,7 @@ use super::{
     dashboard::Peer,
     health::Health,
     history::{History, get_first_grid_slot},
+    ledger::get_retained_start,
     package::{Evidence, PackageState},
 };
 use crate::{backend::Backend, error::Error, views::TimelineView};
@@ -53,7 +54,7 @@ struct CellDetails {
     #[serde(flatten)]
     position: Position,
     state: CellState,
-    /// The first slot after the retention of its packages.
+    /// The first slot after the retention of its packages, unless a halt of the ledger delays that.
     expiry_slot: Slot,
     /// The network's state, if it kept the core from getting a certificate.
     outage: Option<Health>,
@@ -171,7 +172,7 @@ impl Backend {
     ) -> CellState {
         let parameters = self.parameters();
         let packages = history.iterate_packages(core, slot);
-        let retained_slots = parameters.get_oldest_retained_anchor(status.slot)..=status.slot;
+        let retained_slots = get_retained_start(status)..=status.slot;
         // The heartbeat has not marked a slot that began since its last run.
         let is_observing = !status.is_syncing && !status.store.is_failing;
         let is_complete = is_observing && slot >= history.first_observed_slot
@@ -192,9 +193,7 @@ impl Backend {
         anchor_slot: Slot,
         evidence: &Evidence,
     ) -> PackageState {
-        // The clock of a syncing validator may be wrong.
-        let is_expired =
-            !status.is_syncing && status.slot >= self.parameters().get_expiry_slot(anchor_slot);
+        let is_expired = anchor_slot < get_retained_start(status);
         let state = evidence.derive_state(self.parameters());
         if is_expired && evidence.guarantee.is_some() { state.to_expired() } else { state }
     }

@@ -20,7 +20,8 @@ enum Verdict {
     Healthy,
     /// As `Healthy`, but a core has recently refused or cancelled a package.
     Overloaded,
-    /// As `Healthy` for a quorum, but not for every validator.
+    /// As `Healthy` for a quorum, but not for every validator. Or a package has fewer holders than a
+    /// quorum.
     Degraded,
     /// Too few validators have answered to tell.
     Unknown,
@@ -49,6 +50,8 @@ pub struct Health {
     syncing: Vec<ValIndex>,
     /// Not known to be unreachable, but without a current answer to a survey.
     pub silent: Vec<ValIndex>,
+    /// The fewest holders of a package, if they are below a quorum.
+    insufficient_holder_count: Option<usize>,
     /// The slot of the last survey.
     checked_slot: Option<Slot>,
     stalls: Vec<Stall>,
@@ -75,6 +78,8 @@ impl Health {
             skewed: Vec::new(),
             syncing: Vec::new(),
             silent: Vec::new(),
+            insufficient_holder_count: (survey.repair.and_then(|repair| repair.fewest_holders))
+                .filter(|&count| count < parameters.quorum()),
             checked_slot: survey.slot,
             stalls: Vec::new(),
         };
@@ -111,6 +116,7 @@ impl Health {
             count if count + health.silent.len() < parameters.quorum() => Verdict::NoQuorum,
             count if count < parameters.quorum() => Verdict::Unknown,
             count if count < parameters.validator_count.into() => Verdict::Degraded,
+            _ if health.insufficient_holder_count.is_some() => Verdict::Degraded,
             _ if survey.overloads.iter().any(|overload| overload.is_recent) => Verdict::Overloaded,
             _ => Verdict::Healthy,
         };

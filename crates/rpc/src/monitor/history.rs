@@ -7,7 +7,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use coreguard_node::{Milestone, Timeline};
+use coreguard_node::{EventKind, Milestone, Timeline};
 use coreguard_protocol::{
     CoreIndex, Parameters, Slot, ValIndex, VerifiedGuarantee, WorkPackageHash,
     messages::ListPosition,
@@ -15,7 +15,6 @@ use coreguard_protocol::{
 
 use super::{
     health::Health,
-    overload::OverloadTracker,
     package::{Arrival, Evidence, HolderCount},
     status_poll::StatusPoll,
 };
@@ -54,7 +53,6 @@ pub struct History {
     /// Finished work as a guarantor, oldest first.
     timelines: VecDeque<Timeline>,
     pub survey: StatusPoll,
-    pub overload_tracker: OverloadTracker,
 }
 
 impl History {
@@ -70,7 +68,6 @@ impl History {
             is_in_outage: false,
             timelines: VecDeque::new(),
             survey: StatusPoll::default(),
-            overload_tracker: OverloadTracker::default(),
         }
     }
 
@@ -202,10 +199,10 @@ impl History {
     pub fn select_unconfirmed(
         &self,
         slot: Slot,
+        oldest_anchor: Slot,
         max_count: usize,
     ) -> Vec<(PackageKey, ListPosition)> {
         // Peers deny holding what they have deleted, which is no evidence against its quorum.
-        let oldest_anchor = self.parameters.get_oldest_retained_anchor(slot);
         let mut candidates: Vec<_> = (self.packages.iter())
             .filter(|(key, evidence)| key.0 >= oldest_anchor && is_visible(key, evidence, slot))
             .filter_map(|(key, evidence)| Some((key, evidence, evidence.get_unconfirmed_report()?)))
@@ -221,12 +218,19 @@ impl History {
             .collect()
     }
 
-    /// Records the peers' `count`, to which it adds this validator if it `is_assurer`.
-    pub fn record_holders(&mut self, key: PackageKey, mut count: HolderCount, is_assurer: bool) {
+    /// Records the peers' `count`, to which it adds this validator if it `is_assurer`, and the ledger's
+    /// `decision`.
+    pub fn record_holders(
+        &mut self,
+        key: PackageKey,
+        mut count: HolderCount,
+        is_assurer: bool,
+        decision: Option<EventKind>,
+    ) {
         if let Some(evidence) = self.packages.get_mut(&key) {
             count.holder_count += ValIndex::from(is_assurer && evidence.has_shard);
             count.denial_count += ValIndex::from(is_assurer && !evidence.has_shard);
-            evidence.record_holders(&self.parameters, key.0, count);
+            evidence.record_holders(&self.parameters, key.0, count, decision);
         }
     }
 

@@ -1,11 +1,12 @@
 //! Finds the fewest holders of a package, and the network's backlog of missing shards.
 
-use std::ops::Range;
+use std::future::ready;
 
+use coreguard_client::SamplingScope;
 use coreguard_node::{Node, Status};
 use coreguard_protocol::{
-    ChainView, PeerDetails, Slot,
-    messages::{RepairBacklog, RepairStatus, list_weakest_slots},
+    ChainView, PeerDetails, Reason, Slot,
+    messages::{FaultStatus, RepairBacklog, RepairStatus},
 };
 use coreguard_request::methods::CheckShards;
 
@@ -21,54 +22,60 @@ pub struct NetworkRepair {
 }
 
 impl NetworkRepair {
-    /// Counts holders in the slots in which most of `peers` are incomplete. No status names the slot
-    /// of an unrecoverable shard, so if one `has_unrecoverable_shards`, it also samples the oldest.
+    /// `faults` has the answer of each validator with unrecoverable shards, this one included.
     pub async fn measure(
         node: &Node,
         status: &Status,
         peers: Vec<(PeerDetails, RepairStatus)>,
-        has_unrecoverable_shards: bool,
+        faults: &[Option<FaultStatus>],
     ) -> Self {
         let (peers, mut statuses): (Vec<_>, Vec<_>) = peers.into_iter().unzip();
         statuses.extend(status.validator_index.map(|_| status.repair.clone()));
-        let mut ranges = list_weakest_slots(&statuses);
-        ranges.extend(has_unrecoverable_shards.then_some(0..status.slot));
-        let fewest_holders = count_fewest_holders(node, status, peers, ranges).await;
+        let fewest_holders = count_fewest_holders(node, status, peers, &statuses, faults).await;
         Self { checked_slot: status.slot, fewest_holders, backlog: RepairBacklog::new(&statuses) }
     }
 }
 
-/// Outside `ranges`, all of `peers` and this validator hold every package.
+/// All of `peers` and this validator hold every package that `statuses` and `faults` do not cover.
 async fn count_fewest_holders(
     node: &Node,
     status: &Status,
     peers: Vec<PeerDetails>,
-    ranges: Vec<Range<Slot>>,
+    statuses: &[RepairStatus],
+    faults: &[Option<FaultStatus>],
 ) -> Option<usize> {
     let (parameters, is_assurer) = (node.schedule().parameters(), status.validator_index.is_some());
-    let answer_count = peers.len() + usize::from(is_assurer);
-    // A peer whose clock is ahead may have deleted the oldest slot.
-    let oldest_anchor = parameters.get_oldest_retained_anchor(status.slot.saturating_add(1));
+    let epoch = node.schedule().get_latest_epoch(parameters.get_epoch_index(status.slot));
+    let get_scope =
+        || SamplingScope::new(parameters, &epoch, status.ledger.head, node.get_clock().now());
     let mut pages = Vec::new();
-    for slots in ranges.into_iter().filter(|slots| slots.end > oldest_anchor) {
-        pages.push(
-            node.list_stored_positions(slots.start.max(oldest_anchor)..slots.end).await.ok()?,
-        );
+    for slots in get_scope().list_slots(statuses, faults) {
+        pages.push(node.list_stored_positions(slots).await.ok()?);
     }
-    let positions = &parameters.select_checked_positions(pages);
+    let positions = &get_scope().select_positions(pages, faults);
     if positions.is_empty() {
-        return (status.store.record_count > 0).then_some(answer_count);
+        return (status.store.record_count > 0).then_some(statuses.len());
     }
     let check = |peer| async move { node.call_peer::<CheckShards>(&peer, positions).await };
     let mut answers = query_peers(peers, check).await;
     if is_assurer {
         answers.push(node.check_shards(positions.clone()).await.ok()?);
     }
-    let counts = positions.iter().enumerate().filter_map(|(index, position)| {
-        let count = answers.iter().filter(|is_held| is_held.get(index) == Some(&true)).count();
-        // A recent package may be uncertified, or still on its way to its holders.
-        let is_decided = status.slot >= parameters.get_decided_slot(position.anchor_slot);
-        (count >= parameters.quorum() || is_decided).then_some(count)
-    });
-    Some(counts.fold(answer_count, usize::min))
+    let count_holders =
+        |index| answers.iter().filter(|is_held| is_held.get(index) == Some(&true)).count();
+    let mut candidates =
+        Vec::from_iter((0..positions.len()).map(count_holders).zip(positions.iter().copied()));
+    candidates.sort_unstable();
+    let scope = get_scope();
+    for (count, position) in candidates {
+        let decision = match node.find_decision(position).await {
+            // A peer can name a position at which no report exists.
+            Err(refusal) if refusal.reason == Reason::NotFound => continue,
+            result => result.ok()?,
+        };
+        if scope.is_counted(position, count, answers.len(), ready(decision)).await {
+            return Some(count);
+        }
+    }
+    Some(statuses.len())
 }

@@ -31,7 +31,12 @@ impl Backend {
             age_ms: head.get_age(now).as_millis() as u64,
             is_halted: head.is_halted(now, epoch.roster().get_block_interval()),
             first_open_slot: head.closed_end,
-            first_retained_slot: head.retained_start,
+            first_retained_slot: get_retained_start(status),
         }
     }
+}
+
+/// Returns the first anchor slot that has not expired. A halt stops expiry, so the clock cannot tell.
+pub fn get_retained_start(status: &Status) -> Slot {
+    status.ledger.head.map_or(0, |head| head.retained_start)
 }

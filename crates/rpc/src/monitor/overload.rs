@@ -1,19 +1,21 @@
-//! Which cores refuse or cancel packages, from the counters of their current guarantors.
+//! Which cores refuse or cancel packages, from the counters of their current and earlier guarantors.
 
 use std::collections::BTreeMap;
 
-use coreguard_protocol::{CoreIndex, Slot, ValIndex, messages::CoreQueue};
+use coreguard_protocol::{CoreIndex, Parameters, Slot, messages::CoreQueue};
 use serde::Serialize;
+
+use super::history::SLOT_COUNT;
 
 /// A core counts as overloaded for this many slots after its last refusal.
 const OVERLOAD_SLOT_COUNT: Slot = 10;
 
-/// A core that has refused or cancelled a package. Each count is the largest of one guarantor, from
-/// that guarantor's start.
+/// A core that has refused or cancelled a package in the grid's slots. Each count is the largest of one
+/// guarantor, from that guarantor's start.
 #[derive(Clone, Serialize)]
 pub struct Overload {
     core: CoreIndex,
-    /// Whether a count has risen in the last `OVERLOAD_SLOT_COUNT` slots.
+    /// Whether it has done so in the last `OVERLOAD_SLOT_COUNT` slots.
     pub is_recent: bool,
     waiting_count: u32,
     cancelled_count: u64,
@@ -21,70 +23,49 @@ pub struct Overload {
     rate_limited_count: u64,
 }
 
-#[derive(Default)]
-pub struct OverloadTracker {
-    /// The answers to the last survey.
-    queues: BTreeMap<(CoreIndex, ValIndex), CoreQueue>,
-    /// The last slot in which a count of each core was seen to rise.
-    refusal_slots: BTreeMap<CoreIndex, Slot>,
-}
-
-impl OverloadTracker {
-    /// Records the `queues` of a survey in `slot`, and returns the cores that have a count.
-    pub fn record_queues(
-        &mut self,
-        slot: Slot,
-        queues: BTreeMap<(CoreIndex, ValIndex), CoreQueue>,
-    ) -> Vec<Overload> {
-        let mut core_queues = BTreeMap::<CoreIndex, CoreQueue>::new();
-        for (key @ &(core, _), &queue) in &queues {
-            // After a rotation, a guarantor's first answer has the counts of its earlier terms too.
-            if self.queues.get(key).is_some_and(|old| count_refusals(old) < count_refusals(&queue))
-            {
-                self.refusal_slots.insert(core, slot);
-            }
-            core_queues.entry(core).and_modify(|sum| *sum = sum.merge(queue)).or_insert(queue);
+/// Merges the `reports` of all validators in `slot`. Each has the slot of its last refusal, so it needs
+/// no earlier survey, and outlasts a rotation.
+pub fn list_overloads(
+    parameters: &Parameters,
+    slot: Slot,
+    reports: Vec<(CoreIndex, Slot, CoreQueue)>,
+) -> Vec<Overload> {
+    let mut cores = BTreeMap::<CoreIndex, (Slot, CoreQueue)>::new();
+    for (core, refusal_slot, queue) in reports {
+        let age = slot.abs_diff(refusal_slot);
+        if core < parameters.core_count() && age < SLOT_COUNT {
+            let (min_age, merged) = cores.entry(core).or_insert((age, queue));
+            (*min_age, *merged) = (age.min(*min_age), merged.merge(queue));
         }
-        self.queues = queues;
-        let describe = |(core, queue): (CoreIndex, CoreQueue)| Overload {
-            core,
-            is_recent: (self.refusal_slots.get(&core))
-                .is_some_and(|&last| slot.saturating_sub(last) < OVERLOAD_SLOT_COUNT),
-            waiting_count: queue.waiting_count,
-            cancelled_count: queue.cancelled_count,
-            overloaded_count: queue.overloaded_count,
-            rate_limited_count: queue.rate_limited_count,
-        };
-        core_queues
-            .into_iter()
-            .filter(|(_, queue)| count_refusals(queue) > 0)
-            .map(describe)
-            .collect()
     }
-}
-
-fn count_refusals(queue: &CoreQueue) -> u128 {
-    let counts = [queue.cancelled_count, queue.overloaded_count, queue.rate_limited_count];
-    counts.into_iter().map(u128::from).sum()
+    let describe = |(core, (age, queue)): (CoreIndex, (Slot, CoreQueue))| Overload {
+        core,
+        is_recent: age < OVERLOAD_SLOT_COUNT,
+        waiting_count: queue.waiting_count,
+        cancelled_count: queue.cancelled_count,
+        overloaded_count: queue.overloaded_count,
+        rate_limited_count: queue.rate_limited_count,
+    };
+    cores.into_iter().map(describe).collect()
 }
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use super::*;
 
     #[test]
-    fn core_is_overloaded_only_after_a_count_of_the_same_guarantor_has_risen() {
-        let mut tracker = OverloadTracker::default();
-        for (slot, guarantor, rate_limited_count, expected) in [
-            (0, 0, 0, None),
-            (1, 1, 5, Some(false)),
-            (2, 1, 6, Some(true)),
-            (11, 1, 6, Some(true)),
-            (12, 1, 6, Some(false)),
-        ] {
-            let queue = CoreQueue { rate_limited_count, ..CoreQueue::default() };
-            let overloads = tracker.record_queues(slot, [((0, guarantor), queue)].into());
-            assert_eq!(overloads.first().map(|overload| overload.is_recent), expected, "{slot}");
+    fn core_is_overloaded_and_then_listed_only_for_some_slots_after_its_last_refusal() {
+        let parameters = Parameters::new(6, Duration::ZERO);
+        let queue = CoreQueue { rate_limited_count: 5, ..CoreQueue::default() };
+        for (slot, expected) in
+            [(100, Some(true)), (109, Some(true)), (110, Some(false)), (132, None)]
+        {
+            let reports = vec![(0, 3, queue), (1, 90, queue), (1, 100, queue), (2, slot, queue)];
+            let overloads = list_overloads(&parameters, slot, reports);
+            let actual = Vec::from_iter(overloads.iter().map(|each| (each.core, each.is_recent)));
+            assert_eq!(actual, Vec::from_iter(expected.map(|is_recent| (1, is_recent))), "{slot}");
         }
     }
 }

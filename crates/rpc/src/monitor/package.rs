@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use coreguard_node::{Milestone, Timeline};
+use coreguard_node::{EventKind, Milestone, Timeline};
 use coreguard_protocol::{Parameters, Slot, ValIndex, VerifiedGuarantee, WorkReportHash};
 use serde::{Serialize, Serializer};
 
@@ -153,21 +153,27 @@ impl Evidence {
         self.guarantee.as_ref().filter(|_| !self.has_quorum).map(|guarantee| guarantee.report_hash)
     }
 
+    /// `decision` is the ledger's, from after the `count`.
     pub fn record_holders(
         &mut self,
         parameters: &Parameters,
         anchor_slot: Slot,
         count: HolderCount,
+        decision: Option<EventKind>,
     ) {
         self.holders = Some(count);
         self.has_quorum |= usize::from(count.holder_count) >= parameters.quorum();
         if !self.has_quorum && count.checked_slot > anchor_slot {
             self.was_unconfirmed = true;
+            // Later, validators also deny pending reports and the shards of lost disks.
+            let is_denied = count.checked_slot < parameters.get_settled_slot(anchor_slot)
+                && usize::from(count.denial_count) + parameters.quorum()
+                    > parameters.validator_count.into();
             // A silent validator may hold its shard, unless it was already down at the arrival.
             self.has_missed_quorum |= self.has_arrived_in_outage
-                || usize::from(count.denial_count) + parameters.quorum()
-                    > parameters.validator_count.into();
+                || decision.map_or(is_denied, |kind| kind == EventKind::Dropped);
         }
+        self.has_quorum |= decision == Some(EventKind::Certified);
     }
 
     /// If this validator `was_interrupted`, a late or missing quorum in `timeline` is no evidence:
@@ -211,6 +217,28 @@ pub fn find_milestone(timeline: &Timeline, milestone: Milestone) -> Option<Durat
 mod tests {
     use super::*;
 
+    fn build_stored_evidence() -> Evidence {
+        let report_hash = [0; 32].into();
+        let summary = GuaranteeSummary { report_hash, slot: 0, signers: [None; 3], bundle_len: 1 };
+        Evidence { guarantee: Some(summary), has_shard: true, ..Default::default() }
+    }
+
+    #[test]
+    fn only_the_ledger_decides_an_old_package_with_few_holders() {
+        let parameters = Parameters::new(6, Duration::ZERO);
+        for (decision, expected) in [
+            (Some(EventKind::Certified), PackageState::Untimed),
+            (Some(EventKind::Dropped), PackageState::NoQuorum),
+            (Some(EventKind::Undecided), PackageState::Guaranteed),
+            (None, PackageState::Guaranteed),
+        ] {
+            let mut evidence = build_stored_evidence();
+            let count = HolderCount { checked_slot: 1_000, holder_count: 4, denial_count: 2 };
+            evidence.record_holders(&parameters, 0, count, decision);
+            assert_eq!(evidence.derive_state(&parameters), expected, "{decision:?}");
+        }
+    }
+
     #[test]
     fn state_follows_the_surveys() {
         use PackageState::*;
@@ -228,19 +256,14 @@ mod tests {
             (false, &[(1, 5, 0), (2, 1, 3)], Certified),
         ];
         for (has_arrived_in_outage, surveys, expected) in cases {
-            let report_hash = [0; 32].into();
-            let summary =
-                GuaranteeSummary { report_hash, slot: 0, signers: [None; 3], bundle_len: 1 };
             let mut evidence = Evidence {
-                guarantee: Some(summary),
-                has_shard: true,
                 arrival: Some(Arrival { arrival_ms: 1.0, is_late: false, is_backfilled: false }),
                 has_arrived_in_outage,
-                ..Default::default()
+                ..build_stored_evidence()
             };
             for &(checked_slot, holder_count, denial_count) in surveys {
                 let count = HolderCount { checked_slot, holder_count, denial_count };
-                evidence.record_holders(&parameters, 0, count);
+                evidence.record_holders(&parameters, 0, count, None);
             }
             assert_eq!(evidence.derive_state(&parameters), expected, "{surveys:?}");
         }

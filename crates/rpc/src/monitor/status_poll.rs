@@ -6,11 +6,11 @@ use std::{collections::BTreeMap, mem::take, sync::Arc, time::Duration};
 
 use coreguard_node::{Node, Status};
 use coreguard_protocol::{
-    ChainView, CoreIndex, MAX_CLOCK_SKEW, PeerDetails, Slot, ValIndex,
-    messages::{CoreQueue, ListPosition, RepairStatus},
+    ChainView, MAX_CLOCK_SKEW, PeerDetails, Slot, ValIndex,
+    messages::{FaultStatus, ListPosition, RepairStatus},
 };
 use coreguard_request::methods::{
-    CheckShards, GetCoreQueue, GetCustodyStatus, GetNodeStatus, GetRepairStatus,
+    CheckShards, GetCustodyStatus, GetFaultStatus, GetNodeStatus, GetRepairStatus,
 };
 use coreguard_runtime::{Pool, run_blocking};
 use futures::{
@@ -21,7 +21,12 @@ use futures::{
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{
-    Monitor, history::History, holders::NetworkRepair, overload::Overload, package::HolderCount,
+    Monitor,
+    history::History,
+    holders::NetworkRepair,
+    ledger::get_retained_start,
+    overload::{Overload, list_overloads},
+    package::HolderCount,
 };
 
 /// While the dashboard is open: every 0.5 s on a small network, and every 6 s at 1,023 validators.
@@ -69,8 +74,8 @@ struct Answer {
     has_schedule_ended: bool,
     has_unrecoverable_shards: bool,
     repair: RepairStatus,
-    /// Its queue on the core that it guarantees.
-    queue: Option<CoreQueue>,
+    /// Release 0.4.0 does not serve CE 243.
+    faults: Option<FaultStatus>,
     /// Whether it holds its shard of each requested position.
     holdings: Vec<bool>,
 }
@@ -129,50 +134,52 @@ impl Monitor {
         // If no record covers `slot`, the last validators tell whether the schedule or the clock is wrong.
         let epoch = self.schedule.get_latest_epoch(parameters.get_epoch_index(slot));
         let max_count = parameters.get_max_checked_positions();
-        let packages =
-            self.access_history(move |history| history.select_unconfirmed(slot, max_count)).await;
+        let oldest_anchor = get_retained_start(status);
+        let select =
+            move |history: &mut History| history.select_unconfirmed(slot, oldest_anchor, max_count);
+        let packages = self.access_history(select).await;
         let positions = &Vec::from_iter(packages.iter().map(|&(_, position)| position));
-        let cores = &BTreeMap::from_iter((0..parameters.core_count()).flat_map(|core| {
-            epoch.get_guarantors(core, slot).into_iter().flatten().map(move |index| (index, core))
-        }));
         let peers: Vec<_> = ((0..).zip(&epoch.roster().validators))
             .filter(|(_, validator)| validator.ed25519 != self.own_key)
             .map(|(index, validator)| (index, validator.to_peer()))
             .filter(|(_, peer)| !node.get_peer_state(&peer.id).is_unreachable)
             .collect();
         let query = |(index, peer): (ValIndex, PeerDetails)| async move {
-            let answer =
-                self.survey_peer(node, status, &peer, cores.get(&index), positions).await?;
+            let answer = self.survey_peer(node, status, &peer, positions).await?;
             Some((index, peer, answer))
         };
         let empty_count = HolderCount { checked_slot: slot, ..Default::default() };
         let mut counts = vec![empty_count; packages.len()];
-        let own_queue = status.validator_index.and_then(|index| {
-            let core = *cores.get(&index)?;
-            Some(((core, index), status.core_queues.get(&core).copied().unwrap_or_default()))
-        });
-        let (mut queues, mut repair_statuses) = (BTreeMap::from_iter(own_queue), Vec::new());
-        let mut has_unrecoverable_shards = status.custody.unrecoverable_shard_count > 0;
+        let own_faults = node.get_fault_status();
+        let (mut overloads, mut repair_statuses) = (own_faults.overloads.clone(), Vec::new());
+        let mut faults = vec![Some(own_faults)];
         for (index, peer, answer) in query_peers(peers, query).await {
             survey.conditions.insert(index, answer.condition);
             survey.earlier_clock_count += usize::from(answer.is_clock_earlier);
             survey.ended_schedule_count += usize::from(answer.has_schedule_ended);
-            has_unrecoverable_shards |= answer.has_unrecoverable_shards;
             repair_statuses.push((peer, answer.repair));
-            queues.extend(answer.queue.map(|queue| ((cores[&index], index), queue)));
+            overloads.extend(answer.faults.iter().flat_map(|faults| &faults.overloads).copied());
+            faults.extend(answer.has_unrecoverable_shards.then_some(answer.faults));
             for (count, is_held) in counts.iter_mut().zip(answer.holdings) {
                 count.holder_count += ValIndex::from(is_held);
                 count.denial_count += ValIndex::from(!is_held);
             }
         }
         survey.end_instant = Some(Instant::now());
-        let repair =
-            NetworkRepair::measure(node, status, repair_statuses, has_unrecoverable_shards).await;
+        survey.overloads = list_overloads(parameters, slot, overloads);
+        survey.repair = Some(NetworkRepair::measure(node, status, repair_statuses, &faults).await);
+        // Holders come and go with their disks, so only the ledger knows whether a package had a quorum.
+        let mut decisions = Vec::new();
+        for (&position, count) in positions.iter().zip(&counts) {
+            decisions.push(match usize::from(count.holder_count) < parameters.quorum() {
+                true => node.find_decision(position).await.ok().flatten(),
+                false => None,
+            });
+        }
         self.access_history(move |history| {
-            let overloads = history.overload_tracker.record_queues(slot, queues);
-            history.survey = StatusPoll { overloads, repair: Some(repair), ..survey };
-            for ((key, _), count) in packages.into_iter().zip(counts) {
-                history.record_holders(key, count, is_assurer);
+            history.survey = survey;
+            for (((key, _), count), decision) in packages.into_iter().zip(counts).zip(decisions) {
+                history.record_holders(key, count, is_assurer, decision);
             }
         })
         .await;
@@ -184,15 +191,14 @@ impl Monitor {
         node: &Node,
         own_status: &Status,
         peer: &PeerDetails,
-        core: Option<&CoreIndex>,
         positions: &Vec<ListPosition>,
     ) -> Option<Answer> {
         let min_time = self.clock.now().saturating_sub(MAX_CLOCK_SKEW);
-        let (status, custody, repair, queue, holdings) = tokio::join!(
+        let (status, custody, repair, faults, holdings) = tokio::join!(
             node.call_peer::<GetNodeStatus>(peer, &()),
             node.call_peer::<GetCustodyStatus>(peer, &()),
             node.call_peer::<GetRepairStatus>(peer, &()),
-            OptionFuture::from(core.map(|core| node.call_peer::<GetCoreQueue>(peer, core))),
+            node.call_peer::<GetFaultStatus>(peer, &()),
             OptionFuture::from(
                 (!positions.is_empty()).then(|| node.call_peer::<CheckShards>(peer, positions))
             ),
@@ -215,7 +221,7 @@ impl Monitor {
             has_unrecoverable_shards: custody.unrecoverable_shard_count > 0,
             // Release 0.3.0 does not serve CE 217.
             repair: repair.unwrap_or_else(|| custody.into()),
-            queue: queue.flatten(),
+            faults,
             // A failing disk may refuse reads too, which must not hide `status`.
             holdings: holdings.flatten().unwrap_or_default(),
         })

@@ -313,6 +313,29 @@ fn package_that_a_builder_awaits_precedes_newer_ones() {
 }
 
 #[test]
+fn missing_bytes_include_old_packages_that_are_smaller_than_the_newest() {
+    let mut config = build_config(6);
+    config.settings.repair_mbit = 1.try_into().unwrap();
+    run_with(config, async |cluster| {
+        let mut packages = certify_slots(cluster, 20, 1_000).await;
+        packages.extend(certify_slots(cluster, 8, 4_000_000).await);
+        cluster.wait_slots(30).await;
+        replace_disks(cluster, 0..1).await;
+        cluster.wait_slots(4).await;
+        let missing = packages.chunks(1).filter(|each| !cluster.has_shards(0, each));
+        let get_len = |each: &[Arc<TestPackage>]| {
+            get_commitment(cluster.parameters(), &each[0].report).get_shard_len() as u64
+        };
+        let expected: u64 = missing.map(get_len).sum();
+        let actual = cluster.get_host(0).get_status().unwrap().repair.missing_bytes;
+        assert!(
+            expected > 0 && actual.abs_diff(expected) <= expected / 10,
+            "{actual} for {expected}"
+        );
+    });
+}
+
+#[test]
 fn status_shows_the_fewest_holders_the_backlog_and_the_remaining_time() {
     let mut config = build_config(9);
     config.settings.repair_mbit = 1.try_into().unwrap();

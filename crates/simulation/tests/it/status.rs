@@ -89,6 +89,38 @@ fn package_with_the_fewest_holders_is_found_among_complete_ones() {
 }
 
 #[test]
+fn unrecoverable_package_is_found_among_complete_ones() {
+    run_with(ClusterConfig::new(1, 6), async |cluster| {
+        certify_series(cluster, 10).await;
+        let backups = Vec::from_iter(cluster.hosts[..4].iter().map(|host| host.disk.snapshot()));
+        let lost = certify_small(cluster, 0).await;
+        cluster.wait_slots(30).await;
+        cluster.kill(0..6);
+        (0..).zip(backups).for_each(|(host, backup)| cluster.replace_disk(host, backup));
+        cluster.restart(0..6).await;
+        cluster.wait_slots(80).await;
+        let client = cluster.create_client();
+        let status = client.fetch_network_status().await.unwrap();
+        assert!(status.validators.iter().flatten().all(|each| !each.may_be_incomplete()));
+        let (guarantee, holder_count) = client.find_weakest_package(&status).await.unwrap();
+        assert_eq!((guarantee.package_hash(), holder_count), (lost.signed.hash(), 2));
+    });
+}
+
+#[test]
+fn package_that_a_halt_retains_is_sampled() {
+    let mut config = ClusterConfig::new(1, 6);
+    config.parameters.retention_slots = 40;
+    run_with(config, async |cluster| {
+        let anchor_slot = certify_small(cluster, 0).await.signed.anchor_slot;
+        cluster.wait_slots(3).await;
+        cluster.kill(4..6);
+        cluster.wait_for_slot(cluster.parameters().get_expiry_slot(anchor_slot) + 30).await;
+        assert_eq!(sample_counts(cluster).await, [4]);
+    });
+}
+
+#[test]
 fn package_that_expires_during_the_count_is_not_sampled() {
     let mut config = ClusterConfig::new(1, 6);
     config.parameters.retention_slots = 40;

@@ -48,6 +48,7 @@ impl Target {
             | kind::GET_NETWORK_TIME
             | kind::GET_CUSTODY_STATUS
             | kind::GET_REPAIR_STATUS
+            | kind::GET_FAULT_STATUS
             | kind::CHECK_MAY_STOP
             | kind::GET_FORMER_HOLDERS
             | kind::LIST_DISCONNECTED_PEERS
