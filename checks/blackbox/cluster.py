@@ -210,6 +210,9 @@ class Cluster:
     def start_authority(self, binary: Path | None = None) -> None:
         arguments = ["network", "authority", "--network", "network.json"]
         arguments += self.get_plan_arguments()
+        if self.profile.has_schedule_changes:
+            # The faults are planned around `handover_slot`, so they must not defer it.
+            arguments.append("--ignore-incomplete-successors")
         log_path = self.directory / "authority.log"
         self.authority = self.spawn(
             [*self.command_prefix, binary or self.binary, *arguments], log_path

@@ -85,7 +85,7 @@ pub struct AuthorityArgs {
     /// Print what the desired state would change and when, and sign nothing
     #[arg(long, conflicts_with = "ignore_incomplete_successors")]
     dry_run: bool,
-    /// Replace further validators even while earlier successors lack their shards
+    /// Replace validators even while others are down or lack their shards
     #[arg(long)]
     ignore_incomplete_successors: bool,
     /// Serve /metrics, /health and /ready at this TCP address

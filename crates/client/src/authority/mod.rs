@@ -143,8 +143,8 @@ impl Authority {
         })
     }
 
-    /// Stops holding back replacements while earlier successors lack their shards. Data is then
-    /// safe only as long as the replaced validators keep running.
+    /// Stops holding back replacements while other validators are down or lack their shards. Data is
+    /// then safe only as long as the replaced validators keep running.
     pub fn ignore_incomplete_successors(&mut self) {
         self.ignores_incomplete_successors = true;
     }
@@ -336,7 +336,12 @@ impl Authority {
                 incomplete_successors.iter().for_each(|&index| holders.assume_complete(index));
             }
             let previous = schedule.get_last_record().roster;
-            let mut limited = holders.limit_target(&previous, target, client.parameters());
+            let mut limited = holders.limit_target(
+                &previous,
+                target,
+                client.parameters(),
+                self.ignores_incomplete_successors,
+            );
             if self.planner.plan_record(&schedule, current_epoch, &limited)?.is_none() {
                 break;
             }

@@ -112,16 +112,25 @@ impl Planner {
 
         target.next_authority.take_if(|key| *key == schedule.get_authority());
         let (mut previous, mut changes) = (schedule.get_last_record(), Vec::new());
+        let mut has_waited = false;
         while previous.roster != target.roster
             || target.next_authority.is_some()
             || pending.is_some()
         {
-            let limited = holders.limit_target(&previous.roster, &target, client.parameters());
+            // Refills end and stopped validators return in the time that is assumed for a handover.
+            let ignores_holders = has_waited && holders.list_incomplete().is_empty();
+            let limited = holders.limit_target(
+                &previous.roster,
+                &target,
+                client.parameters(),
+                ignores_holders,
+            );
             let Some(record) = self.plan_after(client.network(), &previous, epoch, &limited)?
             else {
                 epoch = previous.epochs().end - self.horizon_epochs.get();
                 let completed = (0..key_starts.len()).filter(|&index| key_starts[index] < epoch);
                 completed.for_each(|index| holders.assume_complete(index));
+                has_waited = true;
                 continue;
             };
             let record = pending.take().unwrap_or(record);

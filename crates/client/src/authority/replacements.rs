@@ -1,8 +1,8 @@
 //! Decides which replacements of validators the next record may make.
 //!
-//! While a handover runs, a validator is replaced only if each package keeps a quorum of holders
-//! without it, so that no package depends on the replaced validators. Holders are counted per anchor
-//! slot, from the slots in which each validator says that it is incomplete.
+//! A reachable validator is replaced only if each package keeps a quorum of holders without it, so
+//! that no package depends on the replaced validators. Holders are counted per anchor slot, from the
+//! slots in which each validator says that it is incomplete.
 
 use std::sync::Arc;
 
@@ -71,23 +71,24 @@ impl Holders {
         Self { states, statuses }
     }
 
-    /// Returns `target` with only the replacements that the record after `previous` may make.
+    /// Returns `target` with only the replacements that the record after `previous` may make. If
+    /// it `ignores_holders`, only the number of replacements is limited.
     pub fn limit_target(
         &self,
         previous: &Roster,
         target: &Target,
         parameters: &Parameters,
+        ignores_holders: bool,
     ) -> Target {
         let mut replaced = list_replaced(previous, &target.roster);
         replaced.sort_by_key(|&index| self.states[index]);
-        let is_handover_running = self.states.iter().any(|holder| holder.is_incomplete_successor());
         let mut remaining = Vec::from_iter(self.statuses.iter().map(Option::as_ref));
         let mut limited = target.clone();
         for (rank, index) in replaced.into_iter().enumerate() {
             let status = remaining[index].take();
             let is_safe = || {
                 matches!(self.states[index], Holder::Unreachable { .. })
-                    || !is_handover_running
+                    || ignores_holders
                     || count_fewest_holders(remaining.iter().flatten().copied())
                         >= parameters.quorum()
             };

@@ -555,6 +555,30 @@ fn is_replaced_in_handover(validator_count: ValIndex, missing_slots: &[Slot]) ->
 }
 
 #[test]
+fn first_replacement_waits_for_a_refilling_or_stopped_validator() {
+    for is_stopped in [false, true] {
+        run_with_validators(6, async |cluster, mut operator| {
+            certify_small(cluster, 0).await;
+            match is_stopped {
+                true => cluster.kill([0]),
+                false => report_missing_shard(cluster, 0, 1),
+            }
+            start_successor(cluster, &mut operator.state, 5).await;
+            let is_replaced = |cluster: &Cluster| {
+                cluster.schedule.get_last_record().roster.validators[5]
+                    == operator.state.validators[5]
+            };
+            run_authority_each_epoch(cluster, &operator, 2).await;
+            assert!(!is_replaced(cluster), "is_stopped: {is_stopped}");
+            cluster.get_host(0).behavior.lock().rewrite = None;
+            cluster.restart([0]).await;
+            run_authority_each_epoch(cluster, &operator, 3).await;
+            assert!(is_replaced(cluster), "is_stopped: {is_stopped}");
+        });
+    }
+}
+
+#[test]
 fn refilling_validator_does_not_count_towards_a_complete_quorum() {
     assert!(!is_replaced_in_handover(9, &[1]));
 }
