@@ -15,8 +15,8 @@ Four bugs of e94e9b63 stopped a network for good although a quorum ran. In each,
 | Sign anything (`may_sign`) | A clock that R peers confirm, and a quorum with no later head (`confirm_head`) | The poll asks for heads that exist. Neither part asks whether the roster is current. |
 | The same, for a successor before the first block | Its predecessor's head | That is one validator, and `lost_predecessor` replaces it. |
 | Send a vote or a proposal | A durable record in the vote log | Only a block frees disk space, so the vote log has a fixed reserve that does not depend on the state. |
-| Send a proposal | The parent state on the leader's disk | Any one validator with that space leads a later round. [Without one](bugs/full-disks-halt-ledger-permanently.md), a restart of all would lose a final state, so the ledger waits for space. |
-| Sign after a restart | Its own votes, and the head on which it cast them | That head's proposer supplies the state. With an unreadable log, it waits for three blocks of the others, so it is one of the faulty third until then. |
+| Send a proposal | The parent state on the disks of the leader and of over a third of the voters | This one can need a later block, if two thirds of the disks are too full for the state. [With fewer copies](bugs/full-disks-halt-ledger-permanently.md), a tolerated loss would end the ledger for good, so it waits for space. |
+| Sign after a restart | Its own votes, and the head on which it cast them | Over a third of the voters have that head's parent state, and the vote log has the head. With an unreadable log, it waits for three blocks of the others, so it is one of the faulty third until then. |
 | Make a statement | Nothing | What the store cannot tell is `Unknown`, and what may not be sealed is `lagging`. |
 | Propose | A quorum's contributions | The wait for further contributions, common signatures and locked blocks has a timeout. |
 | Prevote for a block that keeps its parent's time | Nothing | |

@@ -7,3 +7,5 @@ An independent tester of the builder's tools found it (A16), with `authority/tes
 **Fix.** Every `coreguard` command clears `PR_SET_DUMPABLE` before it reads anything. `RLIMIT_CORE` would not do, because the kernel ignores it for a `core_pattern` that pipes to a program, as on systemd and Ubuntu.
 
 **Cost.** A debugger or profiler now needs `CAP_SYS_PTRACE` to attach. The libraries leave their host process alone.
+
+The service files keep `LimitCORE=0`, for a rollback to an earlier binary.

@@ -4,8 +4,10 @@ An independent tester of the ledger found it (C2), with `storage/test_restart_on
 
 **Cause.** The schedule's log has no reserve, and a checkpoint of the ledger's log discarded the blocks that had the signed records.
 
-**Fix.** A checkpoint first saves the schedule, and carries the records that the disk refuses, as deltas. A start appends them to the schedule. If they do not fit, the validator [stores only its votes](full-disks-halt-ledger-permanently.md) and proposes nothing, so the proposer of each block has every record. A reserve for the schedule's log would only have delayed the loss.
+**Fix.** A checkpoint first saves the schedule, and writes the records that the disk refuses to the vote log, as deltas. A start appends them to the schedule. Beyond 256 KiB, the validator [stores only its votes](full-disks-halt-ledger-permanently.md), so over a third of the voters have every record.
+
+**What failed.** The records were first an item of the checkpoint. An independent tester of the fix showed that 0.4.0 stops its replay at that item, so a rollback dropped final blocks (`upgrade/test_rollback_drops_final_blocks.py`). It ignores the vote log.
 
 **Test.** `records_that_become_final_on_full_disks_survive_a_restart_of_all` fails on e94e9b63.
 
-**Cost.** Release 0.4.0 cannot decode such a checkpoint beyond that item, and then fetches the later blocks again. The item exists only while the disk refuses the records.
+**Cost.** One more write for each checkpoint that has a new unsaved record.

@@ -8,4 +8,4 @@ An independent tester of the operator's tools found it (A5). After a transposed 
 
 **Fix.** The step is withdrawn. The changelog now says to start the later release on a refused directory again, and never to run 0.3.0 on an empty disk beside upgraded validators.
 
-**Test.** The reproduction followed the withdrawn step, so `upgrade/test_rollback_on_empty_disks_loses_data.py` follows the new one, with the same setup. It also reads the transposed file.
+**Tests.** `upgrade/test_refused_rollback_keeps_data.py` follows the new step. It was meant to replace the reproduction, but an independent reader refused that, since the loss remains for an operator who empties the disks anyway. So the reproduction stays as an expected failure, with a known issue.
