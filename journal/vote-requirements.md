@@ -12,7 +12,7 @@ Four bugs of e94e9b63 stopped a network for good although a quorum ran. In each,
 |---|---|---|
 | Have a state | The log, or a snapshot and the records that it commits to | Any one peer supplies both. If all have lost a final record, the authority's offer does (`add_final_offers`). |
 | Have a state before the first block | A clock that R peers confirm, and on an empty store a record or an offer for the present (`get_origin`) | The offer counts before it is final. |
-| Sign anything (`may_sign`) | A clock that R peers confirm, and a quorum with no later head (`confirm_head`) | The poll asks for heads that exist. Neither part asks whether the roster is current. |
+| Sign anything (`may_sign`) | A clock that R peers confirm, and a quorum with no later head (`confirm_head`) | The poll asks for heads that exist. Neither part asks whether the roster is current. The quorum is one of the present roster, which after a halt can differ from the head's voters. If only those voters have a quorum, [the authority resumes the ledger](bugs/lost-successor-blocks-recovery.md). |
 | The same, for a successor before the first block | Its predecessor's head | That is one validator, and `lost_predecessor` replaces it. |
 | Send a vote or a proposal | A durable record in the vote log | Only a block frees disk space, so the vote log has a fixed reserve that does not depend on the state. |
 | Send a proposal | The parent state on the disks of the leader and of over a third of the voters | This one can need a later block, if two thirds of the disks are too full for the state. [With fewer copies](bugs/full-disks-halt-ledger-permanently.md), a tolerated loss would end the ledger for good, so it waits for space. |
@@ -26,7 +26,7 @@ Four bugs of e94e9b63 stopped a network for good although a quorum ran. In each,
 | Precommit | A quorum's prevotes | A block that has them is not checked against the host again. |
 | Change the round | A quorum's timeouts, and one of 32 candidates | Timeouts grow to 62 s. A step has two syncs, and a disk counts as failing from 10 s. |
 | Make a record final | A round that carries it and succeeds | Round 0 does, and a later round if the sum of the round and the parent's height is even. Whichever round the delays let succeed, it carries records at every second height. |
-| Resume without a quorum | The authority's key of each block's parent | If a locked block changes the key, each key signs its own blocks, in one run each. |
+| Resume without a quorum | The authority's key of each block's parent, and no quorum either of the head's voters, or of any signed roster from the present on | If a locked block changes the key, each key signs its own blocks, in one run each. A validator accepts those blocks without a confirmed head. |
 
 ## What still needs every validator
 

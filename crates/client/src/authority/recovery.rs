@@ -11,7 +11,7 @@
 //! then answer the new key, whose run continues from it.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     path::{Path, PathBuf},
     sync::Arc,
     time::Duration,
@@ -128,6 +128,7 @@ impl Authority {
         let (mut state, mut blocks) = client.fetch_halted_state(&mut locks).await?;
         client.sync_clock().await;
         check_clock(&client, &answers)?;
+        self.check_quorum_loss(&state, &client.build_schedule(&blocks)?, &mut locks).await?;
         let mut tolerated_fault_count = count_spare_voters(&state, &locks)?;
         let halt_time = state.get_halt_time();
 
@@ -158,10 +159,7 @@ impl Authority {
                 blocks.push(block.into());
             }
         }
-        let schedule = Schedule::clone(&client.schedule);
-        for block in &blocks {
-            schedule.extend(block.block.body.records.clone())?;
-        }
+        let schedule = client.build_schedule(&blocks)?;
         let next_authority = Some(schedule.get_authority()).filter(|key| *key != self.key.public());
         if next_authority.is_some() {
             check_due(client.parameters(), halt_time, self.get_block_time())?;
@@ -180,6 +178,36 @@ impl Authority {
         }
         client.publish_authority_blocks(blocks, height, &locks).await?;
         Ok(RecoveryOutcome { height, tolerated_fault_count })
+    }
+
+    /// Fails if the voters of `state` can sign the next block, with which an authority block would
+    /// conflict. That needs a quorum of them, and a quorum of the present or a later roster of
+    /// `schedule`, because a restarted voter votes only once the present roster has confirmed its head.
+    async fn check_quorum_loss(
+        &self,
+        state: &State,
+        schedule: &Schedule,
+        locks: &mut Locks,
+    ) -> Result<(), RecoveryError> {
+        let parameters = state.parameters();
+        let (quorum, actual) = (parameters.quorum(), count_running(state.voters().roster(), locks));
+        if actual < quorum {
+            return Ok(());
+        }
+        let current_epoch = parameters.get_epoch_index(parameters.get_slot(self.get_block_time()));
+        let mut asked_keys = BTreeSet::new();
+        for epoch in current_epoch..schedule.end_epoch().max(current_epoch + 1) {
+            let roster = schedule.get_latest_epoch(epoch).roster().clone();
+            let unasked = roster.validators.iter().filter(|each| asked_keys.insert(each.ed25519));
+            let unasked = Vec::from_iter(unasked);
+            self.client.fetch_locks(unasked.into_iter(), locks).await;
+            if count_running(&roster, locks) >= quorum {
+                let start_time = parameters.get_slot_start(parameters.get_epoch_start(epoch));
+                check_due(parameters, start_time, self.get_block_time())?;
+                return Err(RecoveryError::HasQuorum { quorum, actual });
+            }
+        }
+        Ok(())
     }
 
     /// Validators refuse a time that has not come, and their clocks may be slightly behind.
@@ -304,8 +332,16 @@ impl Client {
         locks.extend(replies.into_iter().flatten());
     }
 
-    /// Returns the highest head's state, with the authority blocks of an interrupted recovery. Fails if
-    /// the voters that answer are a quorum.
+    /// Returns a copy of the schedule that also has the records of `blocks`.
+    fn build_schedule(&self, blocks: &[Arc<CertifiedBlock>]) -> Result<Schedule, AuthorityError> {
+        let schedule = Schedule::clone(&self.schedule);
+        for block in blocks {
+            schedule.extend(block.block.body.records.clone())?;
+        }
+        Ok(schedule)
+    }
+
+    /// Returns the highest head's state, with the authority blocks of an interrupted recovery.
     async fn fetch_halted_state(
         &self,
         locks: &mut Locks,
@@ -334,10 +370,7 @@ impl Client {
                 tracing::warn!(validator = %id, "cannot fetch the later head that a validator claims");
             }
         }
-        let head = head.ok_or(RecoveryError::NoHead)?;
-        let (quorum, actual) =
-            (self.parameters().quorum(), count_running(head.0.voters().roster(), locks));
-        if actual >= quorum { Err(RecoveryError::HasQuorum { quorum, actual }) } else { Ok(head) }
+        head.ok_or(RecoveryError::NoHead)
     }
 
     async fn fetch_state(

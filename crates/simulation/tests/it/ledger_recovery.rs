@@ -380,6 +380,67 @@ fn recovery_ends_a_halt_during_which_the_voters_were_replaced_and_stopped() {
     });
 }
 
+/// Stops host 1 for good, and the other hosts from epoch 0 until epoch 3. A successor that never starts
+/// has index 0 from epoch 2, so five of the head's voters run, but only four of the present roster.
+async fn restart_after_takeover(cluster: &mut Cluster) -> Height {
+    cluster.publish_schedule().await;
+    cluster.wait_slots(2).await;
+    cluster.kill(0..6);
+    cluster.wait_for_slot(cluster.parameters().get_epoch_start(3)).await;
+    cluster.restart([0, 2, 3, 4, 5]).await;
+    cluster.wait_slots(6).await;
+    let head = get_head(cluster, 5);
+    assert!(head.voter_epoch < 2);
+    head.height
+}
+
+#[test]
+fn recovery_resumes_restarted_voters_if_only_the_present_roster_has_no_quorum() {
+    // The schedule has ended in the first case, and covers the present in the second.
+    for epoch_count in [1, 6] {
+        run_recovery(async |cluster, mut operator| {
+            let packages = [certify_small(cluster, 0).await];
+            let lost_successor = cluster.replace_validator(0, epoch_count);
+            let halted_height = restart_after_takeover(cluster).await;
+            let lost_key = cluster.get_host(lost_successor).get_key().public();
+            cluster.hosts[0].settings.lost_predecessor = Some(lost_key);
+            start_successor(cluster, &mut operator.state, 0).await;
+            lose_keys(cluster, &mut operator, [1]).await;
+
+            assert!(recover_when_due(cluster, &operator).await.unwrap() > halted_height);
+            run_authority_each_epoch(cluster, &operator, 3).await;
+            certify_small(cluster, 0).await;
+            check_readable(cluster, &packages).await;
+        });
+    }
+}
+
+/// The voters resume in epoch 8, and an authority block would conflict with their next one.
+#[test]
+fn recovery_signs_nothing_if_a_later_roster_lets_restarted_voters_resume() {
+    run_recovery(async |cluster, mut operator| {
+        cluster.replace_validator(0, 6);
+        let successor = cluster.replace_validator(1, 20);
+        operator.state.validators = cluster.schedule.get_last_record().roster.validators.clone();
+        let halted_height = restart_after_takeover(cluster).await;
+        cluster.restart([successor]).await;
+
+        let result = recover_ledger(cluster, &operator).await;
+        let Err(RecoveryError::NotDue { epoch: 8, wait_secs }) = result else {
+            panic!("{result:?}")
+        };
+        // The head is then still the halted one when the authority reads it.
+        stall_messages(cluster, |_| true);
+        sleep(Duration::from_secs(wait_secs)).await;
+        let result = recover_ledger(cluster, &operator).await;
+        assert!(matches!(result, Err(RecoveryError::HasQuorum { actual: 5, .. })), "{result:?}");
+        assert!(!operator.get_records_path().exists());
+        stall_messages(cluster, |_| false);
+        let is_resumed = |cluster: &Cluster| get_head(cluster, 5).height > halted_height + 2;
+        assert!(cluster.wait_until(30, is_resumed).await);
+    });
+}
+
 async fn offer_authority_block(
     cluster: &Cluster,
     operator: &Operator,
