@@ -16,3 +16,5 @@ An independent tester saw them in a browser on a devnet.
 - `causes.test.js` expected an expiry while two failing disks halted the ledger. Now four disks fail, so that the package cannot be repaired, and they recover before the expiry.
 
 **Cost.** CE 243 replaces CE 242 in a survey, so a page does not show the refusals of a guarantor that still runs 0.4.0. The estimate of the backlog takes at most 2% of one task's time, and reads nothing while no shard is missing.
+
+**Unconfirmed.** The simulation test of the backlog also passes with the earlier estimate, because repair looks up all of its packages in one batch. It guards the new estimate, but does not reproduce the 381 MB, whose cause comes from reading the code.
