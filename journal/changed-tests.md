@@ -270,3 +270,23 @@ A reader who wrote none of them judged these.
 | `test_complete_without_late_certificate.py`, `test_online_verify_accepts_forgery_in_outage.py`, `predecessor_that_invents_undecided_entries_…` | As strict, with another setup |
 | `test_delivered_omits_reachable_validator.py` | As strict. Only its control is relaxed. |
 | `test_queued_reads_fail_submission.py`, and the lying leader of the random seeds | Stricter |
+
+## The first fixes after 0.4.0
+An independent tester, who wrote none of them, judged these by reading.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `test_gateway_repeats_expired_result.py` | The writer has `--no-strict-nodes`. | As strict. The default now refuses the put with a slow clock, and the flag keeps the cached result reachable. |
+| `test_linker_miscompiles_match.py` | It accepts exit 1 if a result is printed. | As strict: the same assertion on the outputs. |
+| `test_slow_readers_evict_each_other.py` | The same, for its setup with an invalid program | As strict. |
+| `test_blackbox.py`, `releases.txt` | CI upgrades from both releases. The guide's profiles name 7ca1b54f. | Stricter in CI. The guide's profiles keep their old release, so none covers 0.4.0. |
+| `programs_and_their_errors_are_certified_and_audited` | It requires exit 1, the message, and a verified receipt. | Stricter. |
+| `restricted_host_logs_one_message_…`, `failure_to_start_a_worker_…` | "processes" moved from the fallback to the failures, with `EPERM`. | As strict as the fix allows: the fallback was the bug. |
+| `new_reader_gets_the_whole_history_…` | Slot 0 expects 143 packages, not 3. | Stricter; the old value was the bug. No test has a late archive with two cores or under load (two finds). |
+| `validator_with_an_unreadable_log_votes_again` | Moved to `ledger_disks.rs`, with two more slots before the check | **Slightly weaker, as the fix requires:** it may not vote at the height whose votes are unknown. A new test requires that abstention. |
+| `unreadable_block_shortens_the_log_…` (now `discarded_block_…`) | It passes `Discard`. | As strict: the same cases and assertions. |
+| `votes_after_an_undecodable_record_…`, `acknowledged_items_survive_…` | They pass `Keep`. | Unchanged. |
+| Two tests of `ledger_recovery.rs` | A closure became `is_precommit_vote`. | Unchanged. |
+| `test_gateway_confirms_skipped_batch.py` (new, changed by 2b9edc2a) | The network is ahead, in place of a slow gateway. | As strict, and closer to the bug. |
+| `open_streams_count_against_the_buffer_limit` (new, changed by cb03ca7a) | Counts halved for 16 KiB | As strict. |
+| The other modified files | Only added tests, imports, `pub`, or a fixture field that is off by default | Unchanged. |

@@ -82,7 +82,10 @@ impl LedgerFixture {
         // The copy has no lock.
         cluster.replace_disk(OBSERVED_HOST, cluster.get_host(OBSERVED_HOST).disk.snapshot());
         let store = cluster.open_store(OBSERVED_HOST);
-        let (_, items) = store.files().open_checkpoint_log("ledger").unwrap();
+        let (_, items) = store
+            .files()
+            .open_checkpoint_log("ledger", coreguard_store::UnreadableBlocks::Keep)
+            .unwrap();
         let records = Vec::from_iter(items.iter().map(|item| codec::decode(item).unwrap()));
         assert!(matches!(records[0], Record::Origin(_)), "a checkpoint has replaced the origin");
         let schedule = cluster.schedule.clone();

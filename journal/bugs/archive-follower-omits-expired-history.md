@@ -4,7 +4,9 @@ An independent tester of the builder's tools found it (A22). The manual had only
 
 **Cause.** Slot 0 stood for the oldest retained slot, also with an archive.
 
-**Fix.** With an archive, a new cursor of slot 0 starts at the archive's first slot, or at the oldest retained one if that is earlier. The first slot is that of the writer's `--from-slot`, or the one after the packages that had expired before the archive began. The follower logs it unless it is 0, since it is the store's word. Of several cores the earliest counts, so an archive that starts later for one core gives an error and no omission. `--from-slot 1` still requires the whole history.
+**Fix.** With an archive, a new cursor of slot 0 starts at the archive's first slot, or at the oldest retained one if that is earlier. The first slot is that of the writer's `--from-slot`, or the one after the packages that had expired before the archive began. The follower logs it unless it is 0, since it is the store's word. Of several cores the latest counts, so the order is complete from the logged slot on. `--from-slot 1` still requires the whole history.
+
+**What failed.** The earliest core counted at first, and a record counted as a copy even if its package had expired before its contents were written. An independent tester of the fix showed that the default then failed on most archives that began late (`archive/test_late_archive_*.py`). `follower_of_two_cores_starts_where_a_late_archive_has_both` and `follower_starts_after_a_first_package_that_has_a_record_and_no_contents` have those cases.
 
 **Option not taken.** Treating 0 as 1 would make the default fail for good on every archive that began late.
 

@@ -18,7 +18,7 @@ An independent tester of the ledger found it (C1), with `storage/test_full_disks
 
 **Fix.** `ledger/votes.{0,1}` are a second checkpointed log with a fixed reserve. If a checkpoint fails for lack of space, the validator writes its position and votes there, and drops its own proposals. Each block's parent state is thus on over a third of the disks, if its leader is correct. The vote log also has the head block, until the validator locks the next one, which shows that others have stored the head. After a restart the validator fetches the state, applies that block, restores its votes, and only then starts its poll. Other write errors still stop the vote.
 
-**Tests.** `voters_without_space_for_the_state_vote_and_no_restart_loses_a_block` fails without the vote log. `no_block_is_final_until_over_a_third_have_stored_its_parent_state` checks the leader's wait.
+**Tests.** `voters_without_space_for_the_state_vote_and_no_restart_loses_a_block` fails without the vote log. `no_block_is_final_until_over_a_third_have_stored_its_parent_state` fails without the leader's wait.
 
 **Cost.** 1.5 MiB of disk per validator. A full validator's turn as leader costs a round. A lock on a block above 768 KiB does not fit, so that block gets no precommit from it.
 

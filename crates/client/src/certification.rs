@@ -98,6 +98,27 @@ impl Client {
         certified.ok_or(Error::UnconfirmedPackage(key))
     }
 
+    /// As [`Self::find_certified_guarantee`], but also for a package whose shards two thirds of the
+    /// validators confirm. An outage of a third can follow a receipt before the ledger has certified it,
+    /// and the other validators are too few to drop it.
+    pub async fn find_durable_guarantee(
+        &self,
+        key: GuaranteeKey,
+    ) -> Result<VerifiedGuarantee, Error> {
+        let error = match self.find_certified_guarantee(key).await {
+            Err(error @ Error::UnconfirmedPackage(_)) => error,
+            result => return result,
+        };
+        for guarantee in self.find_guarantees(key).await? {
+            let epoch = self.fetch_epochs_since(guarantee.anchor_slot()).await?;
+            let counts = self.count_current_holders(&epoch, &vec![(&guarantee).into()]).await;
+            if counts.holder_counts[0] >= self.parameters().two_thirds() {
+                return Ok(guarantee);
+            }
+        }
+        Err(error)
+    }
+
     async fn select_certified(
         &self,
         guarantees: &[VerifiedGuarantee],

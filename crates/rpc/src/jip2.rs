@@ -121,7 +121,7 @@ impl Jip2Server for Arc<Backend> {
     async fn fetch_work_report(&self, hash: HashParam<WorkReportHash>) -> Result<AnyBytes, Error> {
         use coreguard_client::Error::{NotFound, UnconfirmedPackage};
         let client = self.get_client().await?;
-        match client.find_certified_guarantee(GuaranteeKey::Report(hash.0)).await {
+        match client.find_durable_guarantee(GuaranteeKey::Report(hash.0)).await {
             Err(NotFound(_) | UnconfirmedPackage(_)) => Err(Error::ReportUnavailable(hash.0)),
             guarantee => Ok(codec::encode(guarantee?.report()).into()),
         }
@@ -151,7 +151,7 @@ impl Jip2Server for Arc<Backend> {
         wp_hash: HashParam<WorkPackageHash>,
     ) -> Result<AnyBytes, Error> {
         let client = self.get_client().await?;
-        let search = client.find_certified_guarantee(GuaranteeKey::Package(wp_hash.0));
+        let search = client.find_durable_guarantee(GuaranteeKey::Package(wp_hash.0));
         let guarantee = search.await.map_err(Error::BundleUnavailable)?;
         let bundle_len = guarantee.report().package_spec.len as usize;
         Call::from_extensions(extensions).reserve_read(bundle_len).await?;
@@ -196,8 +196,7 @@ async fn fetch_segments(
     }
     Call::from_extensions(extensions).reserve_read(indices.len() * SEGMENT_LEN).await?;
     let client = backend.get_client().await?;
-    let guarantee =
-        client.find_certified_guarantee(key).await.map_err(Error::SegmentsUnavailable)?;
+    let guarantee = client.find_durable_guarantee(key).await.map_err(Error::SegmentsUnavailable)?;
     let fetch = client.fetch_segments(&guarantee, indices, Source::Any);
     let segments = fetch.await.map_err(Error::SegmentsUnavailable)?;
     Ok(segments.chunks(SEGMENT_LEN).map(|segment| segments.slice_ref(segment).into()).collect())

@@ -19,7 +19,7 @@ use tokio::{sync::broadcast, time::timeout};
 
 use crate::{
     backend::Backend,
-    error::Error,
+    error::{Error, Outcome},
     follow::FollowParam,
     limits::Call,
     monitor::{Dashboard, Peer, Position},
@@ -105,7 +105,18 @@ impl CoreguardServer for Arc<Backend> {
     async fn fetch_receipt(&self, hash: PackageHashParam) -> Result<Option<ReceiptView>, Error> {
         let receipt = match self.fetch_package_state(hash.0).await? {
             PackageState::Available(receipt) => receipt,
-            PackageState::Guaranteed(guarantee) => self.collect_receipt(&guarantee).await?.into(),
+            PackageState::Guaranteed(guarantee) => {
+                let receipt = self.collect_receipt(&guarantee).await?;
+                // This validator may still be checking the report.
+                if let Some(mut states) = self.submissions.find(hash.0)
+                    && let Ok(PackageState::Failed(failure)) =
+                        states.wait_for(PackageState::is_final).await.as_deref()
+                    && failure.outcome == Some(Outcome::ReportMismatch)
+                {
+                    return Ok(None);
+                }
+                receipt.into()
+            }
             _ => return Ok(None),
         };
         Ok(Some(ReceiptView::fetch(self.get_client().await?, &receipt).await))

@@ -219,10 +219,17 @@ impl Client {
             let gap = progress.lost.get(&indices.start);
             let index = gap.map_or(indices.start, |gap| gap.end - 1);
             (has_gap, indices.start) = (has_gap || gap.is_some(), index + 1);
-            match ignore_fault(archive.load_event(parameters, (core, index)).await)? {
-                Some((record, range))
-                    if record.guarantee.is_some() || progress.pending.contains(&index) =>
-                {
+            let loaded = ignore_fault(archive.load_event(parameters, (core, index)).await)?;
+            let is_copied = match &loaded {
+                // Its package can expire after the record is written, and read errors can cause a gap.
+                Some((_, range)) if gap.is_some() => {
+                    let key = GuaranteeKey::Report(range.events[0].entry.report_hash.into());
+                    ignore_fault(archive.load_locations(key).await)?.is_some()
+                }
+                loaded => loaded.as_ref().is_some_and(|(record, _)| record.guarantee.is_some()),
+            };
+            match loaded {
+                Some((_, range)) if is_copied || progress.pending.contains(&index) => {
                     gap_end_slot = gap_end_slot.min(range.events[0].entry.anchor_slot);
                     break;
                 }

@@ -290,7 +290,8 @@ impl LedgerFollower {
         if self.needs_archived_start() {
             let slots = starts.iter().map(|&(core, _)| client.find_first_archived_slot(core));
             let slots = try_join_all(Vec::from_iter(slots)).await?;
-            self.cursor.first_slot = slots.into_iter().fold(head.get_complete_start(), Slot::min);
+            self.cursor.first_slot =
+                slots.into_iter().fold(0, Slot::max).min(head.get_complete_start());
             self.cursor.is_start_open = false;
             return Ok(Vec::new());
         }

@@ -897,3 +897,42 @@ fn deleted_start_is_reported_to_a_client_that_knows_a_head() {
         assert!(error.to_string().contains("has expired"), "{error}");
     });
 }
+
+#[test]
+fn follower_starts_after_a_first_package_that_has_a_record_and_no_contents() {
+    run_with(create_config(), async |cluster| {
+        let (store, lost) = (Arc::new(MemoryStore::default()), post_packages(cluster, 1).await);
+        cluster.wait_slots(3).await;
+        let packages = post_packages(cluster, 2).await;
+        copy_core(cluster, &store).await;
+        wait_for_deletion(cluster, 2).await;
+        let path = store.find_path(&to_hex(&lost[0].report.hash())[4..]);
+        store.objects.lock().remove(&path);
+        assert_eq!(verify_store(&cluster.create_client(), &store).await.lost_count(), 1);
+        let hashes = follow_core(&create_reader(cluster, &store), 0, 2).await;
+        assert_eq!(hashes.unwrap(), list_hashes(&packages));
+    });
+}
+
+#[test]
+fn follower_of_two_cores_starts_where_a_late_archive_has_both() {
+    run_with(create_config(), async |cluster| {
+        for core in 0..2 {
+            certify_small(cluster, core).await;
+            cluster.wait_slots(3).await;
+        }
+        cluster.wait_slots(RETENTION_SLOTS + 10).await;
+        let package = post_packages(cluster, 1).await.remove(0);
+        let (client, store) = (cluster.create_client(), Arc::new(MemoryStore::default()));
+        for core in 0..2 {
+            let writer = ArchiveWriter::open(&client, store.clone(), core, Default::default());
+            writer.await.unwrap().copy_to_head().await.unwrap();
+        }
+        let reader = create_reader(cluster, &store);
+        let filter = PackageFilter { cores: [0, 1].into(), builder: None };
+        let mut follower =
+            reader.follow_ledger(LedgerCursor::new(reader.network(), filter, 0)).unwrap();
+        let first = timeout(TIMEOUT, follower.next_package()).await.unwrap().unwrap();
+        assert_eq!(first.guarantee.package_hash(), package.hash());
+    });
+}
