@@ -290,3 +290,12 @@ An independent tester, who wrote none of them, judged these by reading.
 | `test_gateway_confirms_skipped_batch.py` (new, changed by 2b9edc2a) | The network is ahead, in place of a slow gateway. | As strict, and closer to the bug. |
 | `open_streams_count_against_the_buffer_limit` (new, changed by cb03ca7a) | Counts halved for 16 KiB | As strict. |
 | The other modified files | Only added tests, imports, `pub`, or a fixture field that is off by default | Unchanged. |
+
+A developer who wrote none of the later changes judged these, also by reading.
+
+| Test | Change | Verdict |
+|---|---|---|
+| The black-box profiles with schedule changes | The authority has `--ignore-incomplete-successors`, since their faults would now defer the planned replacements. | The same faults, slots and checks, but **no profile uses the default deferral any more.** |
+| `dispute_over_a_mapping_stays_unresolved_after_a_long_chain` | It expected a resolution, and now `Disputed`. | The old result was the bug. |
+| `receipts_verify_against_the_records_file_with_the_same_fields` | It passes `--offline`. | As strict. It would otherwise dial the fixtures' addresses. |
+| `test_receipt_stays_out_of_final_order.py` | It runs `proof`, which offers the receipt, before it waits. | **Weaker than the reproduction,** which requires certification without an offer. That is a known issue. |

@@ -178,5 +178,5 @@ fn strict_gateway_judges_by_the_time_of_the_l1_block() {
     send_get(&commitment, 0).assert_status(400, "above 0");
     gateway.send_get(&commitment).assert_status(400, "l1_inclusion_block_number");
     drop(anvil);
-    send_get(&commitment, 2).assert_status(503, "eth_getBlockByNumber");
+    send_get(&commitment, 2).assert_status(503, "cannot read a block from --l1-rpc-url");
 }
