@@ -10,7 +10,7 @@ An independent tester of the builder's interfaces found it. Two guarantors of ni
 
 A receipt has 342 correct signers, so a group can get at most two quotas of reports with receipts. The ledger could already certify that many. A validator verifies no signature of an offer unless the report is one of its candidates, and does so in the strangers' share of the read threads.
 
-**The reproduction changed.** The tester's version required the package in `follow --final` before anyone had shown the receipt, which the argument above rules out. `follow/test_receipt_stays_out_of_final_order.py` runs `proof` first, waits 30 slots for it because leaders list a pending entry every 16 blocks, and requires both the proof and the package in the final order. It fails on 0.4.0. The change needs a second reader.
+**The reproduction changed.** The tester's version required the package in `follow --final` before anyone had shown the receipt, which the argument above rules out. `follow/test_receipt_stays_out_of_final_order.py` runs `proof` first, waits 30 slots for it because leaders list a pending entry every 16 blocks, and requires both the proof and the package in the final order. It fails on 0.4.0. A second reader judged it weaker, so the tester's version stays as the expected failure `follow/test_unoffered_receipt_stays_out_of_final_order.py`. The clients could offer every receipt themselves.
 
 **Tests.** That one, and `receipt_lifts_the_quota_so_that_its_package_is_certified`, which also requires that neither five holders nor an invalid certificate lift the quota.
 

@@ -10,7 +10,8 @@ from base64 import b64decode, b64encode
 import coreguard
 import pytest
 
-from support import IS_CONTROL, builders, partitions, require
+from support import IS_CONTROL, builders, require
+from support.lottery import start_partition
 
 DATA = b"pay Alice"
 
@@ -23,7 +24,7 @@ async def submit_and_read(cluster, slot):
         package = coreguard.build_package(client.network, key, 0, DATA, anchor_slot=slot)
         if not IS_CONTROL:
             others = [node for node in cluster.nodes if node not in guarantors]
-            partitions.partition_nodes(guarantors, others)
+            start_partition(guarantors, others)
         guaranteed = asyncio.Event()
         submission = asyncio.create_task(
             client.submit_package(package, on_guarantee=lambda _: guaranteed.set())
