@@ -1,15 +1,31 @@
-# A jump of the monotonic clocks deletes data up to eight slots early
+# A jump of the monotonic clocks deleted data up to eight slots early
 
-**Open for a short retention.** The author of the ledger's retention knew of it, and `clock_jump_shortens_retention_by_at_most_eight_slots` tests the bound. `retention::jump_of_the_monotonic_clocks_deletes_nothing_early` is the expected failure, with a retention of 40 slots.
+The author of the ledger's retention knew of it, and `clock_jump_shortens_retention_by_at_most_eight_slots` tests the bound. **Deletion is fixed. The early end of reads is open.**
 
-**Cause.** No validator can tell such a jump from a slow block, so a block adds up to eight slots or block intervals to the running time, and `retained_start` follows.
+**Cause.** No validator can tell such a jump from a slow block, so a block adds up to eight slots or block intervals to the running time, and `retained_start` follows. Deletion waited only for 1/32 of the retention, which is less than eight slots for a retention below 256.
 
-**Where it applies.** These figures are calculated, for one jump and blocks of at most one slot.
+**Fix.** Deletion waits at least for the longest step of a block (`get_max_jump_slots`). That covers one jump in a retention period. No rule of validity has changed.
 
-| Retention | Effect |
+| Option | Why it lost |
 |---|---|
-| From 8,000 slots, or 13 hours by default | None, since correct leaders already discount 0.1% of the running time |
-| From 256 slots | Reads end early, but the shards stay: deletion already waits for 1/32 of the retention, up to the time in which a slot settles. |
-| Less | The shards are deleted early too. |
+| Wait only after a long step of the running time | A silent leader causes such steps too, and a validator that imports a snapshot sees no steps. |
+| Wait only after the validator's own timer was late | It needs a further state file, and a validator that was down during the jump has not seen it. |
 
-**The remaining step.** In `custody/maintenance.rs`, `delay_slots` must be at least the upper end of `State::get_running_range(u64::MAX)`, less the head's `running_ms`, in slots. With that, the expected failure passed. It was not landed, because it moves the end of each short retention in the tests by up to eight slots. For example, `data_expires_while_a_quorum_is_up` and `full_disks_delete_expired_data` require deletion within three and seven slots, and failed. Those tests, and the system tests of expiry, need new bounds and a second reader. Clients' reads would still end with `retained_start`.
+**Cost.** With a retention below 256 slots, disks hold up to eight slots more. The default retention is unaffected.
+
+**Test.** `retention::jump_of_the_monotonic_clocks_deletes_nothing_early`, which was an expected failure.
+
+**Changed bounds.** These tests bound how late deletion may be. Each bound has moved by exactly the added delay, which is eight slots less 1/32 of the test's retention.
+
+| Test | Retention | Before | After |
+|---|---|---|---|
+| `bad_input::expired_import_is_refused` | 4 | 8 slots | 16 |
+| `storage::failure_mode_10_expiry_under_load_delays_no_assurance` | 8 | 15 to 19 records, at one per slot | 23 to 27 |
+| `storage::data_expires_at_the_end_of_retention_and_not_before` | 16 | 3 slots | 11 |
+| `storage::data_expires_while_a_quorum_is_up` | 16 | 3 slots | 11 |
+| `storage::halted_ledger_deletes_nothing` | 16 | One lifetime | 8 slots more |
+| `retention::full_disks_delete_expired_data` | 40 | 8 slots | 15 |
+| `retention::refills_in_the_first_retention_period_do_not_delay_deletion` | 150 | 10 slots | 14 |
+| `upgrades::upgrade_of_all_validators_at_once_does_not_delay_deletion` | 150 | 18 or 29 slots | 22 or 33 |
+
+**What remains.** Reads, imports and listings still end with `retained_start`, so up to eight slots early. From a retention of 8,000 slots, the 0.1% that correct leaders discount covers that (calculated). `retention::jump_of_the_monotonic_clocks_ends_no_reads_early` is the expected failure. A leader could omit from its step the time by which its own timer was late. That would still count up to one interval, and a lying leader could count eight. It was not built.

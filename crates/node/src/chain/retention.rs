@@ -103,6 +103,16 @@ impl Chain {
         })
     }
 
+    /// Returns the most slots that one block can add to the running time. A jump of the monotonic
+    /// clocks can advance `retained_start` by that much, and no validator can detect it.
+    pub fn get_max_jump_slots(&self) -> Slot {
+        let step_ms =
+            self.ledger.state.read_recursive().as_ref().map_or(0, |state| {
+                state.get_running_range(u64::MAX).end() - state.header().running_ms
+            });
+        step_ms.div_ceil(self.parameters().slot_ms.into()) as Slot
+    }
+
     /// Returns the latest retention time for the ledger's first block that shortens the retention of
     /// nothing from `first_stored_anchor` on. `time` may contain a jump of the clocks.
     pub fn get_origin_retention_time(

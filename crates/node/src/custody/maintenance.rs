@@ -73,8 +73,8 @@ fn maintain(store: &Store, chain: &Chain, is_save_due: bool) {
         chain.parameters().slot_duration().as_secs_f64() * MAX_SCRUB_BYTES_PER_SECOND;
     let scrub_bytes =
         (store.get_stats().section_bytes / MIN_SCRUB_CYCLE_SLOTS).min(max_scrub_bytes as u64);
-    let (head, delay_slots) =
-        (chain.get_deleting_head().unwrap_or_default(), get_deletion_delay(chain.parameters()));
+    let head = chain.get_deleting_head().unwrap_or_default();
+    let delay_slots = get_deletion_delay(chain.parameters()).max(chain.get_max_jump_slots());
     let [expired_anchor_end, oldest_parent_anchor] =
         [head.retained_start, head.history_start].map(|slot| slot.saturating_sub(delay_slots));
     let mut results = vec![

@@ -212,7 +212,7 @@ fn expired_import_is_refused() {
         let builder = PackageBuilder::compute(1).import(exporter.hash(), 0);
         check_work_refused(cluster, Reason::Expired, builder.clone()).await;
         // Once the record is deleted, nothing tells it from one that never existed.
-        cluster.wait_slots(8).await;
+        cluster.wait_slots(16).await;
         check_work_refused(cluster, Reason::UnknownRoot, builder).await;
     });
 }

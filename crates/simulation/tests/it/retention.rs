@@ -85,10 +85,8 @@ fn downtime_of_all_validators_does_not_count_as_retention() {
     });
 }
 
-/// All clocks jump, so no validator can tell that the time has not passed. An open bug: see
-/// `journal/bugs/monotonic-jump-deletes-early.md`.
+/// All clocks jump, so no validator can tell that the time has not passed.
 #[test]
-#[should_panic(expected = "deletion is early")]
 fn jump_of_the_monotonic_clocks_deletes_nothing_early() {
     run_with(build_config(), async |cluster| {
         let packages = [certify_small(cluster, 0).await];
@@ -99,6 +97,19 @@ fn jump_of_the_monotonic_clocks_deletes_nothing_early() {
         assert!((0..9).all(|host| cluster.has_shards(host, &packages)), "deletion is early");
         cluster.wait_slots(8).await;
         assert!((0..9).all(|host| !cluster.has_shards(host, &packages)));
+    });
+}
+
+/// An open bug: see `journal/bugs/monotonic-jump-deletes-early.md`.
+#[test]
+#[should_panic(expected = "retention ends early")]
+fn jump_of_the_monotonic_clocks_ends_no_reads_early() {
+    run_with(build_config(), async |cluster| {
+        let anchor_slot = certify_small(cluster, 0).await.signed.anchor_slot;
+        cluster.wait_slots(2).await;
+        tokio::time::advance(cluster.parameters().slot_duration() * 8).await;
+        cluster.wait_for_slot(cluster.parameters().get_expiry_slot(anchor_slot) + 8 - 1).await;
+        assert!(get_retained_start(cluster, 0) <= anchor_slot, "retention ends early");
     });
 }
 
@@ -114,7 +125,7 @@ fn full_disks_delete_expired_data() {
         let expiry_slot = cluster.parameters().get_expiry_slot(packages[0].signed.anchor_slot);
         cluster.wait_for_slot(expiry_slot - 1).await;
         assert!((0..9).all(|host| cluster.has_shards(host, &packages)));
-        cluster.wait_slots(8).await;
+        cluster.wait_slots(15).await;
         assert!((0..9).all(|host| !cluster.has_shards(host, &packages)));
     });
 }
@@ -695,7 +706,7 @@ fn refills_in_the_first_retention_period_do_not_delay_deletion() {
             assert!(cluster.wait_until(20, |cluster| is_complete(cluster, host)).await);
         }
         let expiry_slot = cluster.parameters().get_expiry_slot(packages[0].signed.anchor_slot);
-        cluster.wait_for_slot(expiry_slot + 10).await;
+        cluster.wait_for_slot(expiry_slot + 14).await;
         assert!((0..6).all(|host| !cluster.has_shards(host, &packages)));
     });
 }

@@ -128,7 +128,7 @@ fn data_expires_while_a_quorum_is_up() {
         cluster.kill([5]);
         cluster.restart(0..5).await;
         let expiry_slot = cluster.parameters().get_expiry_slot(packages[0].signed.anchor_slot);
-        cluster.wait_for_slot(expiry_slot + 3).await;
+        cluster.wait_for_slot(expiry_slot + 11).await;
         assert!((0..5).all(|host| !cluster.has_shards(host, &packages)));
     });
 }
@@ -142,7 +142,7 @@ fn halted_ledger_deletes_nothing() {
         check_readable(cluster, &packages).await;
         cluster.restart([4]).await;
         let is_deleted = |cluster: &Cluster| count_records(cluster) == [0; 5];
-        assert!(cluster.wait_until(cluster.parameters().get_expiry_slot(0), is_deleted).await);
+        assert!(cluster.wait_until(cluster.parameters().get_expiry_slot(0) + 8, is_deleted).await);
     });
 }
 
@@ -167,7 +167,7 @@ fn data_expires_at_the_end_of_retention_and_not_before() {
             )
         };
         assert_expired(client.collect_receipt(&guarantee).await.unwrap_err());
-        assert!(cluster.wait_until(3, |cluster| count_records(cluster) == [0; 6]).await);
+        assert!(cluster.wait_until(11, |cluster| count_records(cluster) == [0; 6]).await);
         assert_expired(client.fetch_bundle(&guarantee, Source::Shards).await.unwrap_err());
         cluster.wait_slots(20).await;
         assert_eq!(count_records(cluster), [0; 6]);
@@ -234,7 +234,7 @@ fn failure_mode_10_expiry_under_load_delays_no_assurance() {
             assert!(cluster.list_hosts().all(|host| cluster.has_shards(host, &packages)));
             cluster.wait_for_slot(cluster.get_slot() + 1).await;
         }
-        assert!(count_records(cluster).iter().all(|count| (15..=19).contains(count)));
+        assert!(count_records(cluster).iter().all(|count| (23..=27).contains(count)));
     });
 }
 

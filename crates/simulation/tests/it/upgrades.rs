@@ -97,7 +97,7 @@ fn upgrade_of_all_validators_at_once_does_not_delay_deletion() {
                 }
                 cluster.restart(cluster.list_hosts()).await;
                 assert_eq!(count_holders(cluster, &packages), 6);
-                cluster.wait_slots(if state == SettledEnd { 18 } else { 29 }).await;
+                cluster.wait_slots(if state == SettledEnd { 22 } else { 33 }).await;
                 assert_eq!(count_holders(cluster, &packages), 0, "{state:?}, {is_restarted}");
             });
         }
