@@ -299,3 +299,4 @@ A developer who wrote none of the later changes judged these, also by reading.
 | `dispute_over_a_mapping_stays_unresolved_after_a_long_chain` | It expected a resolution, and now `Disputed`. | The old result was the bug. |
 | `receipts_verify_against_the_records_file_with_the_same_fields` | It passes `--offline`. | As strict. It would otherwise dial the fixtures' addresses. |
 | `test_receipt_stays_out_of_final_order.py` | It runs `proof`, which offers the receipt, before it waits. | **Weaker than the reproduction,** which requires certification without an offer. That is a known issue. |
+| Eight bounds on the time of deletion | They [moved](bugs/monotonic-jump-deletes-early.md) by the added delay. | As strict as that delay allows, by the table of their author. |

@@ -4,9 +4,9 @@ An independent tester of the builder's tools found it (A26), with `rpc/test_rpc_
 
 **Cause.** The four JIP-2 reads accepted any guarantee, and their replies have no field for certification.
 
-**Fix.** They serve a package only if it is certified, or if two thirds of the validators confirm its shards. The others are then too few to drop it, unless all 341 tolerated faults are liars among those.
+**Fix.** They serve a package only if it is certified, or if it is undecided and R assurers' shards rebuild it. At 1,023 validators, the other 681 are then too few to drop it. It can still expire if some of those holders lie or lose their disks, or in a network whose R is a third or less. The second promise permits nothing stricter, since R holders must suffice for a read.
 
-**What failed.** Certification alone. An independent tester of the fix crashed a third just after a receipt, and no read succeeded (`rpc/test_rpc_reads_fail_with_a_third_down.py`, in CI). If some of the remaining validators also lack the shard, only a client with the receipt can read the package until the outage ends.
+**What failed.** Certification alone. An independent tester of the fix crashed a third just after a receipt, and no read succeeded (`rpc/test_rpc_reads_fail_with_a_third_down.py`, in CI). Confirmations from two thirds then failed the black-box check, which reads with only R validators.
 
 **The same mistake elsewhere.** `fetch` now refuses a package that is known not to be certified, unless it has `--allow-uncertified`. If too few validators answer to tell, it still writes the data, with a warning and `is_certified: null`. Refusing that case would break the second promise: with a third down just after a receipt, neither a quorum nor the halted ledger can confirm the package. So `fetch` without a receipt can still return a package that later expires, but never silently.
 

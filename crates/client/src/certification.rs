@@ -98,9 +98,8 @@ impl Client {
         certified.ok_or(Error::UnconfirmedPackage(key))
     }
 
-    /// As [`Self::find_certified_guarantee`], but also for a package whose shards two thirds of the
-    /// validators confirm. An outage of a third can follow a receipt before the ledger has certified it,
-    /// and the other validators are too few to drop it.
+    /// As [`Self::find_certified_guarantee`], but also for an undecided package that its assurers' shards
+    /// rebuild. An outage can follow a receipt before the ledger has certified it.
     pub async fn find_durable_guarantee(
         &self,
         key: GuaranteeKey,
@@ -109,11 +108,12 @@ impl Client {
             Err(error @ Error::UnconfirmedPackage(_)) => error,
             result => return result,
         };
-        for guarantee in self.find_guarantees(key).await? {
-            let epoch = self.fetch_epochs_since(guarantee.anchor_slot()).await?;
-            let counts = self.count_current_holders(&epoch, &vec![(&guarantee).into()]).await;
-            if counts.holder_counts[0] >= self.parameters().two_thirds() {
-                return Ok(guarantee);
+        let found = self.find_guarantees(key).await?;
+        for (guarantee, is_certified) in found.iter().zip(self.check_certified(&found).await?) {
+            if is_certified != Some(false)
+                && self.fetch_bundle(guarantee, Source::Shards).await.is_ok()
+            {
+                return Ok(guarantee.clone());
             }
         }
         Err(error)
