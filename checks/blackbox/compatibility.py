@@ -33,6 +33,10 @@ class PreviousRelease:
         clients, cluster = self.clients, self.cluster
         content = Content(rng.getrandbits(64), rng.randint(16, 200_000))
         core = rng.randrange(cluster.profile.core_count)
+        # From 0.4.0 on, the Python client only binds the library of that release's command line.
+        if (self.source_directory / "coreguard/_native.pyi").exists():
+            self.old_clients.submit_file(content, [core], [], [])
+            return
         file, receipt_path = clients.write_file(content.generate_bytes()), clients.create_path()
         arguments = [str(item) for item in (self.source_directory, core, file, receipt_path)]
         call = cluster.run_program([sys.executable, PYTHON_SCRIPT], arguments, None)
