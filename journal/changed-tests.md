@@ -300,3 +300,6 @@ A developer who wrote none of the later changes judged these, also by reading.
 | `receipts_verify_against_the_records_file_with_the_same_fields` | It passes `--offline`. | As strict. It would otherwise dial the fixtures' addresses. |
 | `test_receipt_stays_out_of_final_order.py` | It runs `proof`, which offers the receipt, before it waits. | **Weaker than the reproduction,** which requires certification without an offer. That is a known issue. |
 | Eight bounds on the time of deletion | They [moved](bugs/monotonic-jump-deletes-early.md) by the added delay. | As strict as that delay allows, by the table of their author. |
+
+### The start of the CI's run at full count
+On a host whose hypervisor withheld 20 to 55% of the CPU time, 1,023 validators did not finish their handshakes within the testbed's 81 s, so the scenario never began. That happened in both runs of the new code, and in the one of e94e9b63. `test_invariants_hold_at_full_count` now passes a `--start-time` 220 s ahead. Its slots, load, seed and invariants are unchanged, but it no longer shows that a start takes at most 81 s. `test_scenario` still does.

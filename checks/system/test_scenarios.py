@@ -2,6 +2,7 @@
 
 import os
 import subprocess
+import time
 import tomllib
 
 import pytest
@@ -11,6 +12,8 @@ from support.known_issues import EXPECTED_FAILURE, list_known_issue_paths
 
 SCENARIO_DIRECTORY = REPOSITORY / "scenarios"
 TESTBED = os.environ.get("COREGUARD_TESTBED", BINARY.with_name("coreguard-testbed"))
+# The testbed allows 81 s for 523,000 handshakes, which is too short if a hypervisor withholds CPU time.
+SHARED_HOST_STARTUP_SECS = 220
 FULL_VALIDATOR_COUNT = 1023
 SCENARIOS = [
     pytest.param(path, id=path.stem, marks=[EXPECTED_FAILURE] * (path in list_known_issue_paths()))
@@ -47,4 +50,5 @@ def test_scenario(path):
 def test_invariants_hold_at_full_count():
     """Overload at 1,023 processes appears in no smaller run."""
     path = SCENARIO_DIRECTORY / "full-count.toml"
-    assert run_scenario(path, "--slots", "9", "--invariants-only")
+    start_time = str(int(time.time()) + SHARED_HOST_STARTUP_SECS)
+    assert run_scenario(path, "--slots", "9", "--invariants-only", "--start-time", start_time)
