@@ -2,6 +2,7 @@
 //! The input is a list of edits: file, offset (u16) and the bits to invert, or 0 to truncate.
 #![no_main]
 
+use coreguard_store::UnreadableBlocks;
 use std::{
     path::{Path, PathBuf},
     sync::LazyLock,
@@ -23,7 +24,7 @@ fn build_item(id: u8) -> Bytes {
 }
 
 fn write_ledger(files: &StateFiles) {
-    let (mut log, _) = files.open_checkpoint_log("ledger").unwrap();
+    let (mut log, _) = files.open_checkpoint_log("ledger", UnreadableBlocks::Keep).unwrap();
     let events = files.open_event_files(EVENT_LIMITS).unwrap();
     for id in 1..=RECORD_COUNT {
         let items = [build_item(id)];
@@ -35,7 +36,7 @@ fn write_ledger(files: &StateFiles) {
 }
 
 fn check_ledger(files: &StateFiles) {
-    if let Ok((_, items)) = files.open_checkpoint_log("ledger") {
+    if let Ok((_, items)) = files.open_checkpoint_log("ledger", UnreadableBlocks::Discard) {
         let generations = [1..=CHECKPOINT_ID - 1, CHECKPOINT_ID..=RECORD_COUNT];
         let generations = generations.map(|ids| Vec::from_iter(ids.map(build_item)));
         assert!(generations.iter().any(|generation| generation.starts_with(&items)));

@@ -11,3 +11,5 @@ Independent testers of durability and of the operator's procedures found it, wit
 **Cost and limits.** A survey reads the events of its weakest candidates, and `status` asks for the head once more. A package below a quorum whose slot the ledger has not closed still counts, because it may have a receipt. Leaving it out would hide a loss during a halt.
 
 **Rejected.** Calling the client's function from the monitor would open a second connection between every two validators.
+
+That reproduction is not in CI after all. Its setup needs a guarantee within 1 s of an outage, before the guarantors notice it, which failed in its first run in CI.
