@@ -6,10 +6,10 @@ Independent testers of durability and of the operator's procedures found it, wit
 
 **Fix.** Both use `SamplingScope`, which takes the retention from the ledger's head and leaves out dropped and pending reports. `status` fetches proven events, and the monitor reads its own.
 
-**Tests.** The first reproduction runs in CI. `package_that_a_halt_retains_is_sampled`, and the dashboard's tests of a halt and of a refill, which compare the page with `status`.
+**Tests.** `package_that_a_halt_retains_is_sampled`, and the dashboard's tests of a halt and of a refill, which compare the page with `status`.
 
 **Cost and limits.** A survey reads the events of its weakest candidates, and `status` asks for the head once more. A package below a quorum whose slot the ledger has not closed still counts, because it may have a receipt. Leaving it out would hide a loss during a halt.
 
 **Rejected.** Calling the client's function from the monitor would open a second connection between every two validators.
 
-That reproduction is not in CI after all. Its setup needs a guarantee within 1 s of an outage, before the guarantors notice it, which failed in its first run in CI.
+The first reproduction is not in CI. Its setup needs a guarantee within 1 s of an outage, before the guarantors notice it, which failed in its first run in CI.
