@@ -305,3 +305,6 @@ A developer who wrote none of the later changes judged these, also by reading.
 On a host whose hypervisor withheld 20 to 55% of the CPU time, 1,023 validators did not finish their handshakes within the testbed's 81 s, so the scenario never began. That happened in both runs of the new code, and in the one of e94e9b63. `test_invariants_hold_at_full_count` now passes a `--start-time` 220 s ahead. Its slots, load, seed and invariants are unchanged, but it no longer shows that a start takes at most 81 s. `test_scenario` still does.
 
 An independent reader called that justified, and proposed to extend the time only by the measured steal time. The same reader judged the upgrade from 0.4.0 weaker than possible: it submits through that release's command line, and never builds its Python client.
+
+### A retired stream kind
+`unknown_stream_kind_and_wrong_role_are_refused` used CE 243, a kind of 0.3.0 that is now the request for the fault status. It uses CE 239, which is also retired. A request of 0.3.0 on CE 243 is now refused as malformed, not as unsupported. A kind that no release has used would be better.

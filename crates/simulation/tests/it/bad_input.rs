@@ -245,7 +245,7 @@ fn unknown_stream_kind_and_wrong_role_are_refused() {
         let validator = cluster.impersonate(sender);
         let (client, package) = (cluster.create_client(), prepare_small(cluster, 0));
         for endpoint in [&validator, client.endpoint()] {
-            for kind in [0, 128, 141, 199, 243] {
+            for kind in [0, 128, 141, 199, 239] {
                 expect_refusal(Reason::Unsupported, exchange(endpoint, target, kind, &[])).await;
             }
             expect_refusal(Reason::Forbidden, share(endpoint, target, &package, |_| {})).await;
