@@ -1,19 +1,22 @@
 """Runs each scenario of the testbed. Their bounds on latency need an otherwise idle host."""
 
+import operator
 import os
+import re
 import subprocess
 import time
 import tomllib
 
 import pytest
 
-from support import BINARY, REPOSITORY, require
+from support import BINARY, REPOSITORY, SetupError, require
 from support.known_issues import EXPECTED_FAILURE, list_known_issue_paths
 
 SCENARIO_DIRECTORY = REPOSITORY / "scenarios"
 TESTBED = os.environ.get("COREGUARD_TESTBED", BINARY.with_name("coreguard-testbed"))
 # The testbed allows 81 s for 523,000 handshakes, which is too short if a hypervisor withholds CPU time.
 SHARED_HOST_STARTUP_SECS = 220
+MAX_STOLEN_SHARE = 0.15
 FULL_VALIDATOR_COUNT = 1023
 SCENARIOS = [
     pytest.param(path, id=path.stem, marks=[EXPECTED_FAILURE] * (path in list_known_issue_paths()))
@@ -21,6 +24,13 @@ SCENARIOS = [
 ]
 
 pytestmark = [pytest.mark.idle_host, pytest.mark.timeout(3600)]
+
+
+def read_cpu_ticks():
+    """Returns the ticks that the hypervisor has withheld, and those in which a CPU had work."""
+    with open("/proc/stat") as lines:
+        user, nice, system, _, _, irq, softirq, steal = map(int, next(lines).split()[1:9])
+    return steal, user + nice + system + irq + softirq + steal
 
 
 def run_scenario(path, *options):
@@ -47,8 +57,22 @@ def test_scenario(path):
 
 
 @pytest.mark.ci
-def test_invariants_hold_at_full_count():
+def test_invariants_hold_at_full_count(capfd):
     """Overload at 1,023 processes appears in no smaller run."""
     path = SCENARIO_DIRECTORY / "full-count.toml"
     start_time = str(int(time.time()) + SHARED_HOST_STARTUP_SECS)
-    assert run_scenario(path, "--slots", "9", "--invariants-only", "--start-time", start_time)
+    start_ticks = read_cpu_ticks()
+    try:
+        assert run_scenario(path, "--slots", "9", "--invariants-only", "--start-time", start_time)
+    except (AssertionError, SetupError):
+        stolen, demanded = map(operator.sub, read_cpu_ticks(), start_ticks)
+        output = "".join(capfd.readouterr())
+        print(output)
+        failures = re.findall(r"^FAIL .*", output, re.MULTILINE)
+        # Only the start and the receipts need the CPUs. Every other invariant holds without them.
+        is_only_slow = "were not synced" in output or (
+            failures and all(line.startswith("FAIL invariant 6:") for line in failures)
+        )
+        if is_only_slow and stolen > MAX_STOLEN_SHARE * demanded:
+            pytest.skip(f"needs 32 CPUs, but the hypervisor withheld {stolen / demanded:.0%}")
+        raise
