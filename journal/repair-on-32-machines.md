@@ -1,0 +1,7 @@
+# Repair on 32 machines
+
+## Questions for the first 32 machines
+One host cannot run `repair-full-count`, which needs about 100 CPUs. The [first sync](bugs/first-sync-never-ends-under-load.md) of restarted validators has changed since e94e9b63, and has never run at this size.
+
+1. Do the 340 validators now sign within two slots of their return?
+2. What limits the repair once they do, and which streams saturate the machines?
