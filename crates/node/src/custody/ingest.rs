@@ -3,7 +3,7 @@
 //! Arrivals during one commit share the next one: its wake-up, signature batch, hashing pass, write
 //! and fsync. In a large network, pushed shards also wait briefly for each other.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use coreguard_protocol::{Reason, VerifiedGuarantee};
 use coreguard_runtime::{Pool, RateLimiter, run_blocking};
@@ -29,6 +29,10 @@ const MAX_REQUESTS_PER_COMMIT: usize = 256;
 const SUFFICIENT_ARRIVAL_COUNT: usize = 10;
 /// After an idle period, this many commits can follow the first one without delay.
 const COMMIT_BURST: u32 = 2;
+/// Commits of few small shards take at most one part in this many of the time.
+const INTERVAL_PER_COMMIT_TIME: u32 = 10;
+/// The longest wait that slow commits cause. It is below the margin of a call's timeout.
+const MAX_SHORT_INTERVAL: Duration = Duration::from_millis(40);
 /// That of about 2 MB at 1,023 validators. Such a package may be due within a second.
 const MAX_SMALL_SHARD_LEN: usize = 12 << 10;
 /// A shard of this length is verified in a job of its own, which overlaps the commit in progress.
@@ -147,6 +151,13 @@ impl Ingest {
     }
 }
 
+/// Returns how long small shards wait after the start of a commit that took `commit_time`. A busy disk
+/// or CPU lengthens commits, and sharing their fixed cost then matters more than the wait.
+fn get_short_interval(load: &LoadMonitor, commit_time: Duration) -> Duration {
+    let interval = MAX_SHORT_INTERVAL.min(commit_time * INTERVAL_PER_COMMIT_TIME);
+    interval.max(load.scale_duration(SHORT_COMMIT_INTERVAL))
+}
+
 /// Returns the requests for the next commit, or none at shutdown. It collects more until it has enough,
 /// until `limiter` allows a commit, or until `short_deadline` if one has a short deferral.
 async fn collect_requests(
@@ -193,13 +204,14 @@ impl Committer {
             if requests.is_empty() {
                 return;
             }
-            limiter.force_charge(Instant::now(), interval);
-            short_deadline = Instant::now() + load.scale_duration(SHORT_COMMIT_INTERVAL);
+            let start = Instant::now();
+            limiter.force_charge(start, interval);
             let (arrivals, replies): (Vec<_>, Vec<_>) =
                 requests.into_iter().map(|request| (request.arrivals, request.reply)).unzip();
             let job = run_blocking(Pool::Short, move || (self.commit(arrivals), self));
             let outcomes;
             (outcomes, self) = load.monitor_commit(job).await;
+            short_deadline = start + get_short_interval(&load, start.elapsed());
             // From the pool's thread, each event would wake the executor.
             for Stored { guarantee, shard_index } in outcomes.iter().flatten().flatten() {
                 let (guarantee, has_shard) = (guarantee.clone(), shard_index.is_some());
@@ -260,9 +272,8 @@ impl Committer {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
-    use tokio::time::sleep_until;
+    use coreguard_protocol::Parameters;
+    use tokio::time::{sleep, sleep_until};
 
     use super::{
         Deferral::{Long, Short},
@@ -314,5 +325,36 @@ mod tests {
         assert_eq!(run_collection(10, &arrivals).await, (10, 2));
         assert_eq!(run_collection(0, &arrivals[1..]).await, (8, 1));
         assert_eq!(run_collection(30, &[(5, Long), (20, Short), (21, Short)]).await, (20, 2));
+    }
+
+    /// Returns the number of commits of `commit_ms` each, for 600 small shards that are `gap_ms` apart.
+    async fn count_commits(commit_ms: u64, gap_ms: u64) -> usize {
+        let load = LoadMonitor::new(&Parameters::new(1_023, Duration::ZERO));
+        let (sender, mut receiver) = mpsc::channel(QUEUE_CAPACITY);
+        tokio::spawn(async move {
+            for _ in 0..600 {
+                sleep(Duration::from_millis(gap_ms)).await;
+                let arrivals = Arrivals::Verified(vec![Err(Reason::BadShard.into())]);
+                let reply = oneshot::channel().0;
+                sender.send(CommitRequest { arrivals, deferral: Short, reply }).await.unwrap();
+            }
+        });
+        let (mut limiter, mut deadline, mut count) = (RateLimiter::default(), Instant::now(), 0);
+        while !collect_requests(&mut receiver, &limiter, deadline).await.is_empty() {
+            let start = Instant::now();
+            limiter.force_charge(start, Duration::from_millis(60));
+            sleep(Duration::from_millis(commit_ms)).await;
+            (deadline, count) = (start + get_short_interval(&load, start.elapsed()), count + 1);
+        }
+        count
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_slow_commits_are_shared_at_a_low_rate() {
+        assert_eq!(count_commits(1, 16).await, 600);
+        // One commit in each `MAX_SHORT_INTERVAL`, however slow they are.
+        for commit_ms in [4, 20] {
+            assert_eq!(count_commits(commit_ms, 16).await, 600 * 16 / 40 + 1);
+        }
     }
 }
