@@ -31,6 +31,7 @@ const FALLBACK_DELAY: Duration = Duration::from_millis(300);
 pub(super) struct Dialer {
     demand_queue: VecDeque<PeerId>,
     preferred_queue: VecDeque<PeerId>,
+    /// In order of the time at which each is due.
     fallback_queue: VecDeque<(Instant, PeerId)>,
     /// Recent dials and when each gives up its permit, in that order.
     permits: VecDeque<(Instant, ConnectionKey)>,
@@ -54,6 +55,11 @@ impl Dialer {
 
     pub fn queue_demand(&mut self, id: PeerId) {
         self.demand_queue.push_back(id);
+    }
+
+    pub fn queue_delayed(&mut self, id: PeerId, due: Instant) {
+        let index = self.fallback_queue.partition_point(|&(other, _)| other <= due);
+        self.fallback_queue.insert(index, (due, id));
     }
 
     fn take_permit(&mut self, key: ConnectionKey, now: Instant) {
@@ -102,7 +108,7 @@ impl Engine {
             if self.should_dial_first(&id) {
                 self.dialer.preferred_queue.push_back(id);
             } else {
-                self.dialer.fallback_queue.push_back((now + FALLBACK_DELAY, id));
+                self.dialer.queue_delayed(id, now + FALLBACK_DELAY);
             }
         }
     }

@@ -10,7 +10,7 @@ use std::{
 use super::{ConnectionKey, Engine, connection::CloseReason, get_now, peer_table::Peer};
 use crate::{Error, PeerDetails, PeerId, PeerState, Result, Role};
 
-/// A connection that ends sooner than this after its dial is redialed at the pace of probes.
+/// A validator whose connection has ended is dialed again no sooner than this after the last dial.
 const MIN_REDIAL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Returns whether JAMNP-S prefers `a` over `b` as the initiator of their connection.
@@ -276,10 +276,9 @@ impl Engine {
         } else {
             // A stateless reset proves that the peer is back.
             self.peers.update_status(&id.0, |status| status.is_unreachable = false);
-            if dialed_at.is_some_and(|dialed_at| now < dialed_at + MIN_REDIAL_INTERVAL) {
-                self.queue_probe(id, now);
-            } else {
-                self.queue_mesh_dials(vec![id], now);
+            match dialed_at.map(|time| time + MIN_REDIAL_INTERVAL).filter(|&due| now < due) {
+                Some(due) => self.dialer.queue_delayed(id, due),
+                None => self.queue_mesh_dials(vec![id], now),
             }
         }
     }

@@ -274,3 +274,19 @@ async fn dormant_stream_detects_a_dead_peer_only_once_it_is_active_again() {
         timeout(millis(timeout_ms), mesh[0].wait_until_unreachable(&peer.id)).await.unwrap();
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn validators_whose_first_connections_end_at_once_are_redialed_at_the_pace_of_handshakes() {
+    let network = Network::new(1);
+    let sender = start_server(&network, 0);
+    let start_peers = || Vec::from_iter((1..=200).map(|index| start_server(&network, index)));
+    let details = Vec::from_iter(start_peers().iter().map(get_details));
+    sender.set_validators(details.clone());
+    try_join_all(details.iter().map(|peer| sender.connect(peer))).await.unwrap();
+    sleep(millis(400)).await;
+    let restarted = start_peers();
+    join_all(restarted.iter().map(|peer| send_small_request(&sender, peer))).await;
+    assert_eq!(sender.get_stats().connected_validators, 0);
+    wait_until(millis(2_500), || sender.get_stats().connected_validators == 200).await;
+    assert_eq!(sender.get_stats().dial_count, 400);
+}
