@@ -306,6 +306,12 @@ impl Endpoint {
         self.engine.lock().ping_if_silent(id);
     }
 
+    /// Lets the next round of probes reach many more of the unreachable peers. It is for a caller that
+    /// cannot do without them. The limit is the same for any number of callers.
+    pub fn raise_probe_limit(&self) {
+        self.engine.lock().raise_probe_limit();
+    }
+
     /// Sends `frames` as the payload of one batch, so that a test can send malformed ones. Returns
     /// whether a connection to `peer` supports batches.
     #[cfg(feature = "fault-injection")]

@@ -1,16 +1,24 @@
 //! Runs [`gather()`] on ranked holders, and keeps what it shows about each of them.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::BTreeMap,
+    convert::Infallible,
+    future::pending,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    time::Duration,
+};
 
 use coreguard_protocol::ValIndex;
 use coreguard_request::gather::{Collector, Failure, Hedge, Plan, Policy, gather};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use crate::{Recovery, deadline::Deadline, peers::Holder};
 
 /// Below these lengths, of all replies and of each, duplicates cost less than measuring the link.
 const MIN_MEASURED_TOTAL_LEN: usize = 32 << 10;
 const MIN_MEASURED_REPLY_LEN: usize = 512;
+/// A download that has no usable reply for this long may need a holder that seems unreachable.
+const STALL_INTERVAL: Duration = Duration::from_millis(750);
 
 /// Ranked peers, and the plan for asking them.
 pub(crate) struct Candidates {
@@ -89,8 +97,33 @@ impl Recovery {
             hedge.follow_downlink(downlink, reply_len);
         }
         let mut run = Run { recovery: self, holders, hedge, deadline: deadline.into() };
-        let record_result = |holder, result| self.record_result(holder, result);
-        gather(&mut run.hedge, &run.holders, collector, run.deadline.get(), record_result).await;
+        let has_reply = AtomicBool::new(false);
+        let record_result = |holder: Holder, result: Result<(), Failure>| {
+            has_reply.fetch_or(result.is_ok(), Relaxed);
+            self.record_result(holder, result);
+        };
+        let probes = async {
+            match plan.is_retried && plan.policy == Policy::Adaptive {
+                true => self.probe_while_stalled(&has_reply).await,
+                false => pending().await,
+            }
+        };
+        tokio::select! {
+            biased;
+            () = gather(&mut run.hedge, &run.holders, collector, run.deadline.get(), record_result) => {}
+            never = probes => match never {},
+        }
+    }
+
+    /// With exactly R holders, one lost datagram must not leave a holder waiting for its probe behind
+    /// hundreds of dead validators.
+    async fn probe_while_stalled(&self, has_reply: &AtomicBool) -> Infallible {
+        loop {
+            sleep(STALL_INTERVAL + 2 * self.get_load_allowance()).await;
+            if !has_reply.swap(false, Relaxed) {
+                self.inner.endpoint.raise_probe_limit();
+            }
+        }
     }
 
     fn record_result(&self, holder: Holder, result: Result<(), Failure>) {

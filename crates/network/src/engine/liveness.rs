@@ -59,6 +59,8 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(750);
 /// Probes of all peers per `PROBE_INTERVAL`, which bounds the cost of many dead ones. Each answered
 /// probe grants as many more, so that a healed partition is found exponentially fast.
 const PROBE_BURST: usize = 8;
+/// The same while a caller cannot do without the unreachable peers.
+const URGENT_PROBE_BURST: usize = 128;
 
 /// What has been done about the current silence.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -270,13 +272,21 @@ pub(super) struct Prober {
     refill_at: Instant,
     /// The probes that may be sent before `refill_at`.
     credit: usize,
+    /// Whether the next refill is `URGENT_PROBE_BURST`.
+    is_urgent: bool,
     /// The validator after which `ping_silent_validators` continues.
     last_pinged_id: PeerId,
 }
 
 impl Prober {
     pub fn new(local_id: PeerId, now: Instant) -> Self {
-        Self { queue: VecDeque::new(), refill_at: now, credit: 0, last_pinged_id: local_id }
+        Self {
+            queue: VecDeque::new(),
+            refill_at: now,
+            credit: 0,
+            is_urgent: false,
+            last_pinged_id: local_id,
+        }
     }
 
     pub fn get_deadline(&self) -> Option<Instant> {
@@ -443,6 +453,10 @@ impl Engine {
         }
     }
 
+    pub fn raise_probe_limit(&mut self) {
+        self.prober.is_urgent = !self.prober.queue.is_empty();
+    }
+
     pub(super) fn send_due_probes(&mut self, now: Instant) {
         while self.prober.get_deadline().is_some_and(|deadline| deadline <= now)
             && let Some((_, id)) = self.prober.queue.pop_front()
@@ -466,7 +480,9 @@ impl Engine {
             }
             let prober = &mut self.prober;
             if now >= prober.refill_at {
-                prober.credit = prober.credit.max(PROBE_BURST);
+                let is_urgent = std::mem::take(&mut prober.is_urgent);
+                let burst = if is_urgent { URGENT_PROBE_BURST } else { PROBE_BURST };
+                prober.credit = prober.credit.max(burst);
                 prober.refill_at = now + PROBE_INTERVAL;
             }
             prober.credit -= 1;

@@ -4,6 +4,7 @@ mod addresses;
 mod bundles;
 mod cluster;
 mod hedging;
+mod last_holders;
 mod lookups;
 mod repeated_requests;
 mod segments;

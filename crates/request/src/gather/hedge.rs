@@ -108,6 +108,8 @@ pub struct Hedge {
     started_at: Instant,
     request_count: usize,
     failure_count: usize,
+    /// The failures since the last success.
+    consecutive_failure_count: usize,
     pacer: Pacer,
     /// The failed and overdue requests whose share of the link was given to others.
     refunded_count: usize,
@@ -144,6 +146,7 @@ impl Hedge {
             started_at: now,
             request_count: 0,
             failure_count: 0,
+            consecutive_failure_count: 0,
             pacer: Pacer::new(),
             refunded_count: 0,
             transfers: None,
@@ -211,6 +214,10 @@ impl Hedge {
             }
             None => self.get_target(now, deficit, overdue_count),
         };
+        // The last holders may rank behind hundreds of peers that lack the data, and a small deficit
+        // would ask those a few at a time.
+        let is_widened = self.plan.policy == Policy::Adaptive;
+        let target = target + if is_widened { self.consecutive_failure_count / 2 } else { 0 };
         let mut candidates = Vec::new();
         for timely_count in (self.pending.len() - overdue_count..).take(BATCH_LEN) {
             let is_needed = timely_count < target || self.next_candidate < self.wave_len;
@@ -231,6 +238,7 @@ impl Hedge {
 
     /// Records that `candidate` sent all that was asked of it.
     pub fn record_success(&mut self, now: Instant, candidate: usize) {
+        self.consecutive_failure_count = 0;
         self.reply_offsets.push(now - self.started_at);
         let reply = (now - self.remove_pending(now, candidate, true), candidate);
         self.replies.insert(self.replies.partition_point(|other| *other < reply), reply);
@@ -241,6 +249,7 @@ impl Hedge {
     pub fn record_failure(&mut self, now: Instant, candidate: usize, failure: Failure) {
         self.remove_pending(now, candidate, false);
         self.failure_count += 1;
+        self.consecutive_failure_count += 1;
         let denial_count = &mut self.attempts[candidate].denial_count;
         *denial_count += u32::from(matches!(failure, Failure::Denied));
         let min_delay = match failure {
