@@ -66,8 +66,8 @@ fn delay_timers(cluster: &Cluster, host: HostIndex) -> JoinHandle<()> {
     let cpus = cluster.cpus.clone();
     tokio::spawn(async move {
         loop {
-            cpus.stall_host(host, Duration::from_millis(60));
-            sleep(Duration::from_millis(67)).await;
+            cpus.stall_host(host, Duration::from_millis(64));
+            sleep(Duration::from_millis(71)).await;
         }
     })
 }
