@@ -11,6 +11,7 @@
 //! | `deliveries` | Tracks the pushes in flight, as calls or on streams |
 //! | `reachability` | Tracks the validators that cannot be sent to |
 //! | `push` | Delivers shards, directly or through a relay |
+//! | `refusals` | Remembers which validators have refused to assure, and why |
 //! | `silent_relays` | Remembers the relays that did not answer |
 //! | `shards` | Holds the shards that may still be pushed |
 //! | `collector` | Collects and verifies the assurances |
@@ -28,6 +29,7 @@ mod plan;
 mod push;
 mod reachability;
 mod receive;
+mod refusals;
 mod rows;
 mod scatter;
 mod shards;

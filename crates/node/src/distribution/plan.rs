@@ -8,8 +8,11 @@
 //! A slow network must not cause more traffic, or overload would sustain itself. So an assurance is
 //! expected for as long as the own third suggests, retries back off and draw on the node's
 //! `RetryBudget`, and a relayed shard is never retried directly.
+//!
+//! Nor must validators that refuse, as a third does after a restart. Their pushes are repeated slowly,
+//! and after the quorum only if the shard is not stored. Backups leave them to the first sender.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use coreguard_network::get_transfer_time;
 use coreguard_protocol::{Parameters, ValIndex};
@@ -18,6 +21,7 @@ use tokio::time::Instant;
 
 use super::{
     GroupView, Presence,
+    refusals::RefusalCause,
     targets::{Duty, Target},
 };
 use crate::{
@@ -70,6 +74,10 @@ struct TargetState {
     assured_count: usize,
     /// Always true for a row, whose members the relay may reach although this guarantor does not.
     is_reachable: bool,
+    /// Why the validator has refused a direct push of this guarantor.
+    refusal: Option<RefusalCause>,
+    /// Whether it has probably refused the push of another guarantor.
+    is_presumed_refusing: bool,
     /// When the push that is in flight began.
     push_start: Option<Instant>,
     attempt_count: u32,
@@ -118,6 +126,7 @@ pub trait ScatterView: GroupView {
     fn get_assured_count(&self) -> usize;
     fn is_assured(&self, validator: ValIndex) -> bool;
     fn is_reachable(&self, validator: ValIndex) -> bool;
+    fn get_refusal(&self, validator: ValIndex) -> Option<RefusalCause>;
     /// Returns whether a late reply is likelier to mean a fault than a queue.
     fn has_spare_capacity(&self) -> bool;
     /// Returns the queueing delay that recent replies imply.
@@ -139,6 +148,8 @@ impl ScatterPlan {
             target,
             assured_count: 0,
             is_reachable: true,
+            refusal: None,
+            is_presumed_refusing: false,
             push_start: None,
             attempt_count: 0,
             has_ended: false,
@@ -169,6 +180,7 @@ impl ScatterPlan {
 
     pub fn poll(&mut self, now: Instant, view: &impl ScatterView) -> Actions {
         self.observe(now, view);
+        self.presume_refusals(view);
         let (mut actions, mut ready) = (Actions::default(), Vec::new());
         let mut expected_count = view.get_assured_count();
         let overload_delays = OverloadDelays {
@@ -236,7 +248,14 @@ impl ScatterPlan {
             }
             // An owner that has signed and is late may be waiting for a faulty relay.
             let is_duplicate = is_takeover && presence == Presence::Signed;
-            if attempt_count > 0 || is_duplicate {
+            if state.refusal.is_some() {
+                // It must not use up the budget for lost pushes, which the quorum is likelier to need.
+                if !view.try_retry(1, Urgency::Deferrable) {
+                    state.last_completion = now;
+                    actions.limit_timeout(Some(now + self.timing.backup_delay));
+                    continue;
+                }
+            } else if attempt_count > 0 || is_duplicate {
                 if now >= self.budget_instant && !view.try_retry(state.count_unassured(), urgency) {
                     self.budget_instant = now + backoff.get_delay(0, state.get_seed());
                 }
@@ -278,6 +297,9 @@ impl ScatterPlan {
             let validators = state.target.validators.clone();
             state.is_reachable = self.is_relayed || view.is_reachable(validators.start);
             state.assured_count = validators.filter(|&index| view.is_assured(index)).count();
+            let is_open = !self.is_relayed && state.assured_count == 0;
+            state.refusal =
+                is_open.then(|| view.get_refusal(state.target.validators.start)).flatten();
         }
         self.quorum_instant =
             (view.get_assured_count() >= self.quorum).then(|| self.quorum_instant.unwrap_or(now));
@@ -291,6 +313,34 @@ impl ScatterPlan {
         }
     }
 
+    /// Marks the targets that another signer pushes, unless more of them are unassured than the refusals
+    /// in the own third explain. A faulty signer thus withholds about as many shards as validators refuse.
+    fn presume_refusals(&mut self, view: &impl ScatterView) {
+        let own_len = self.targets.partition_point(|state| state.target.duty == Duty::Own);
+        let (own_third, others) = self.targets.split_at_mut(own_len);
+        others.iter_mut().for_each(|state| state.is_presumed_refusing = false);
+        let refusal_count = own_third.iter().filter(|state| state.refusal.is_some()).count();
+        if refusal_count == 0 {
+            return;
+        }
+        let owners = BTreeSet::from_iter(others.iter().map(|state| state.target.owner));
+        for owner in owners {
+            // The first backup pushes in place of an owner that has not signed.
+            let is_signed = view.get_presence(owner) == Presence::Signed;
+            let is_pushed = |state: &TargetState| {
+                state.target.owner == owner
+                    && (is_signed || state.target.duty == Duty::SecondBackup)
+            };
+            let pushed = others.iter().filter(|state| is_pushed(state));
+            let expected_count = (refusal_count * pushed.clone().count()).div_ceil(own_len);
+            let open = pushed.filter(|state| state.is_reachable && state.assured_count == 0);
+            // The root term is about three standard deviations of the difference between two samples.
+            if open.count() <= expected_count + 3 * expected_count.isqrt() {
+                others.iter_mut().for_each(|state| state.is_presumed_refusing |= is_pushed(state));
+            }
+        }
+    }
+
     /// Returns when the next push to an idle target may start, or `None` if none will.
     fn get_ready_instant(
         &self,
@@ -300,10 +350,11 @@ impl ScatterPlan {
     ) -> Option<Instant> {
         let (timing, duty) = (&self.timing, state.target.duty);
         // The rest of a row that its relay has served is probably down.
-        let is_served = state.assured_count > 0;
+        let is_served = state.assured_count > 0 || state.is_presumed_refusing;
         let not_before = match self.quorum_instant {
             // Those validators will pull their shards when they are back.
             Some(_) if is_served => return None,
+            Some(_) if state.refusal == Some(RefusalCause::Unsigned) => return None,
             Some(instant) => instant + (timing.backup_delay + (instant - self.start)) * duty as u32,
             None if is_served => self.start + self.get_expectation_timeout()? + timing.slot / 2,
             None if duty == Duty::Own => self.start,
@@ -319,11 +370,17 @@ impl ScatterPlan {
         };
         let is_responsible = duty == Duty::Own || owner_presence != Presence::Signed;
         let retry_index = state.attempt_count.checked_sub(1);
-        let delay = retry_index.map(|index| self.get_backoff().get_delay(index, state.get_seed()));
+        let backoff = match (state.refusal, self.quorum_instant) {
+            (None, _) => self.get_backoff(),
+            (Some(_), None) => Backoff::new(timing.backup_delay, timing.slot / 2),
+            (Some(_), Some(_)) => Backoff::new(timing.slot / 2, timing.slot),
+        };
+        let delay = retry_index.map(|index| backoff.get_delay(index, state.get_seed()));
         let delay =
             delay.unwrap_or_default() * if is_responsible { 1 } else { BACKUP_RETRY_FACTOR };
         let is_overdue = state.attempt_count > 0 && !state.has_ended;
-        let delay = delay + overload_delays.overdue_call * is_overdue.into();
+        let yields_to_load = is_overdue || state.refusal.is_some();
+        let delay = delay + overload_delays.overdue_call * yields_to_load.into();
         Some(not_before.max(state.last_completion + delay))
     }
 
@@ -383,8 +440,6 @@ impl Actions {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeSet;
-
     use coreguard_protocol::Group;
 
     use super::*;
@@ -424,6 +479,10 @@ mod tests {
 
         fn is_reachable(&self, validator: ValIndex) -> bool {
             !self.unreachable.contains(&validator)
+        }
+
+        fn get_refusal(&self, _: ValIndex) -> Option<RefusalCause> {
+            None
         }
 
         fn has_spare_capacity(&self) -> bool {

@@ -13,13 +13,14 @@ use coreguard_protocol::{
 };
 use coreguard_request::{call, methods::GetNodeStatus};
 use futures::FutureExt;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{
     Collector, Distributor, Provenance, Rows,
     early::{EarlyPush, EarlyPushes},
     plan::Push,
+    refusals::{RefusalCause, Refusals},
     shards::OutgoingShards,
 };
 use crate::{
@@ -48,8 +49,7 @@ pub struct Pusher<'a> {
     first_holders: Option<Arc<Epoch>>,
     shards: Mutex<OutgoingShards>,
     early_pushes: Mutex<EarlyPushes>,
-    /// The validators that refused with `DiskFull`.
-    full_disks: Mutex<BTreeSet<ValIndex>>,
+    refusals: Mutex<Refusals>,
     /// As of the scatter's start, since a retry's rank needs an order that does not change.
     silent_relays: BTreeSet<ValIndex>,
 }
@@ -80,13 +80,13 @@ impl<'a> Pusher<'a> {
             guarantee,
             shards: Mutex::new(OutgoingShards::All(shards)),
             early_pushes: Mutex::new(early_pushes),
-            full_disks: Mutex::default(),
+            refusals: Mutex::default(),
             silent_relays: distributor.silent_relays.list_relays(),
         }
     }
 
-    pub fn count_full_disks(&self) -> usize {
-        self.full_disks.lock().len()
+    pub fn lock_refusals(&self) -> MutexGuard<'_, Refusals> {
+        self.refusals.lock()
     }
 
     /// Frees the shards of the validators that have assured. If one of their assurances later proves
@@ -136,10 +136,9 @@ impl<'a> Pusher<'a> {
                     codec::decode::<Assurance>(reply).ok().filter(|own| own.validator == validator),
                 ),
                 CallOutcome::Refused(code) => {
-                    let reason = Refusal::from_stream_code(code).map(|refusal| refusal.reason);
-                    self.full_disks
-                        .lock()
-                        .extend((reason == Some(Reason::DiskFull)).then_some(validator));
+                    if let Some(refusal) = Refusal::from_stream_code(code) {
+                        self.refusals.lock().insert(validator, refusal);
+                    }
                 }
                 CallOutcome::Overdue => {}
             }
@@ -161,8 +160,9 @@ impl<'a> Pusher<'a> {
         if let (Err(_), Some(relay)) = (&result, last_relay) {
             self.record_relay_timeout(relay);
         }
-        if matches!(result, Ok(Err(error)) if error.0.reason == Reason::DiskFull) {
-            self.full_disks.lock().extend(&push.validators);
+        if let Ok(Err(RequestError(refusal))) = result {
+            let mut refusals = self.refusals.lock();
+            push.validators.iter().for_each(|&validator| refusals.insert(validator, refusal));
         }
         matches!(result, Ok(Ok(())))
     }
@@ -200,6 +200,7 @@ impl<'a> Pusher<'a> {
             stream.set_class(class);
             match finish_push(stream, [&parts[part_count..], &guarantee].concat()).await {
                 Ok(assurance) => return self.collect(&[validator], vec![assurance]),
+                Err(error) if RefusalCause::classify(error.0).is_some() => return Err(error),
                 // An assurer that has dropped the early bytes, or restarted, gets the whole shard.
                 Err(_) if self.distributor.load.try_retry(1, Urgency::Critical) => {}
                 Err(error) => return Err(error),
@@ -293,9 +294,9 @@ impl<'a> Pusher<'a> {
         stream.finish();
         while let Some(message) = stream.receive_optional(MAX_STATUS_LEN).await? {
             let RelayReply { assurances, full_disks } = RelayReply::decode(&message)?;
-            self.full_disks
-                .lock()
-                .extend(full_disks.iter().filter(|index| validators.contains(index)));
+            for validator in full_disks.into_iter().filter(|index| validators.contains(index)) {
+                self.refusals.lock().insert(validator, Reason::DiskFull.into());
+            }
             self.collect(validators, assurances)?;
         }
         Ok(())

@@ -15,6 +15,7 @@ use super::{
     plan::{MAX_SMALL_THIRD_TIME, ScatterPlan, ScatterView, estimate_third_time},
     push::Pusher,
     reachability::Reachability,
+    refusals::{RefusalCause, Refusals},
     rows::{Rows, is_relayed},
     targets::{Duty, list_targets},
 };
@@ -30,6 +31,7 @@ struct View<'a> {
     assurances: &'a AssuranceSet,
     presences: [(ValIndex, Presence); 3],
     reachability: &'a Reachability,
+    refusals: &'a Refusals,
     load: &'a LoadMonitor,
 }
 
@@ -64,6 +66,10 @@ impl ScatterView for View<'_> {
 
     fn is_reachable(&self, validator: ValIndex) -> bool {
         self.reachability.is_reachable(validator)
+    }
+
+    fn get_refusal(&self, validator: ValIndex) -> Option<RefusalCause> {
+        self.refusals.get_cause(validator)
     }
 
     fn has_spare_capacity(&self) -> bool {
@@ -168,6 +174,7 @@ impl Distributor {
                     assurances: &assurances.borrow_and_update(),
                     presences,
                     reachability: &reachability,
+                    refusals: &pusher.lock_refusals(),
                     load: &self.load,
                 },
             );
@@ -228,7 +235,9 @@ impl Distributor {
         }
         match parameters.quorum().saturating_sub(collector.borrow().len()) {
             0 => Ok(()),
-            deficit if deficit <= pusher.count_full_disks() => Err(Reason::DiskFull),
+            deficit if deficit <= pusher.lock_refusals().count_full_disks() => {
+                Err(Reason::DiskFull)
+            }
             _ => Err(Reason::NoQuorum),
         }
     }

@@ -51,6 +51,7 @@ mod peer_budgets;
 mod quorum_loss;
 mod random;
 mod rebinding;
+mod refused_pushes;
 mod repair;
 mod repeated_keys;
 mod replaced_validators;

@@ -1,0 +1,88 @@
+//! A validator that is syncing costs a scatter about one push, and still gets its shard.
+
+use std::{sync::Arc, time::Duration};
+
+use coreguard_protocol::messages::kind;
+use coreguard_simulation::{Cluster, ClusterConfig, HostIndex};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+
+use crate::support::*;
+
+const VALIDATOR_COUNT: u16 = 105;
+
+fn create_config() -> ClusterConfig {
+    let mut config = ClusterConfig::new(1, VALIDATOR_COUNT);
+    config.parameters.rotation_slots = 12;
+    config
+}
+
+/// Restarts `hosts`, which stay syncing while their requests of `stalled_kind` get no reply.
+async fn restart_as_syncing(cluster: &mut Cluster, hosts: &[HostIndex], stalled_kind: u8) {
+    for &host in hosts {
+        cluster.get_host(host).behavior.lock().rewrite = Some(Box::new(move |context, message| {
+            (context.kind != stalled_kind || !context.is_initiator).then_some(message)
+        }));
+    }
+    cluster.restart(hosts.iter().copied()).await;
+    cluster.wait_slots(1).await;
+}
+
+/// Returns the number of shards that the guarantors of core 0 push from now on.
+fn count_pushes(cluster: &Cluster) -> Arc<Mutex<usize>> {
+    let push_count = Arc::new(Mutex::new(0));
+    for host in cluster.get_guarantors(0) {
+        let count = push_count.clone();
+        cluster.get_host(host).behavior.lock().rewrite = Some(Box::new(move |context, message| {
+            let key = (context.kind, context.is_initiator, context.message_index);
+            *count.lock() += usize::from(key == (kind::PUSH_SHARD, true, 0));
+            Some(message)
+        }));
+    }
+    push_count
+}
+
+#[test]
+fn stored_shard_is_not_pushed_again_after_the_quorum() {
+    for absent_count in [0, 1] {
+        run_with(create_config(), async |cluster| {
+            let syncing_hosts = list_non_guarantors(cluster, 0)[..32].to_vec();
+            cluster.kill(cluster.get_guarantors(0).into_iter().take(absent_count));
+            restart_as_syncing(cluster, &syncing_hosts, kind::LIST_GUARANTEES).await;
+            // Its pushes reveal the absent guarantor.
+            certify_small(cluster, 0).await;
+            cluster.wait_slots(3).await;
+            let (push_count, package) = (count_pushes(cluster), prepare_small(cluster, 0));
+            let receipt = certify(cluster, &package).await;
+            cluster.wait_slots(3).await;
+            assert_eq!(*push_count.lock(), usize::from(VALIDATOR_COUNT) - 3);
+            for host in syncing_hosts {
+                assert!(has_stored_shard(cluster, host, receipt.guarantee()));
+                assert!(cluster.observer.list_assured(host).is_empty());
+            }
+        });
+    }
+}
+
+#[test]
+fn quorum_that_needs_a_syncing_validator_follows_its_sync() {
+    run_with(create_config(), async |cluster| {
+        let syncing_hosts = list_non_guarantors(cluster, 0)[..40].to_vec();
+        restart_as_syncing(cluster, &syncing_hosts, kind::LIST_GUARANTEES).await;
+        let (client, package) = (cluster.create_client(), prepare_small(cluster, 0));
+        let submit = async {
+            client.submit(&package.signed, Default::default()).await.expect("all finish syncing");
+            Instant::now()
+        };
+        let finish_sync = async {
+            sleep(Duration::from_secs(1)).await;
+            syncing_hosts
+                .iter()
+                .for_each(|&host| cluster.get_host(host).behavior.lock().rewrite = None);
+            assert!(cluster.wait_until_signing(2).await);
+            Instant::now()
+        };
+        let (receipt_instant, sync_instant) = tokio::join!(submit, finish_sync);
+        assert!(receipt_instant <= sync_instant + cluster.parameters().slot_duration() * 2 / 3);
+    });
+}
