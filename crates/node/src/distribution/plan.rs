@@ -9,8 +9,9 @@
 //! expected for as long as the own third suggests, retries back off and draw on the node's
 //! `RetryBudget`, and a relayed shard is never retried directly.
 //!
-//! Nor must validators that refuse, as a third does after a restart. Their pushes are repeated slowly,
-//! and after the quorum only if the shard is not stored. Backups leave them to the first sender.
+//! Nor must validators that are slow, or that refuse as a third does after a restart. A backup pushes
+//! to them only if their first sender does worse than it does itself. A refused push is repeated
+//! slowly, and after the quorum only if its shard is not stored.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -76,8 +77,8 @@ struct TargetState {
     is_reachable: bool,
     /// Why the validator has refused a direct push of this guarantor.
     refusal: Option<RefusalCause>,
-    /// Whether it has probably refused the push of another guarantor.
-    is_presumed_refusing: bool,
+    /// Whether another guarantor has probably reached it, so that it is slow or has refused.
+    is_left_to_sender: bool,
     /// When the push that is in flight began.
     push_start: Option<Instant>,
     attempt_count: u32,
@@ -149,7 +150,7 @@ impl ScatterPlan {
             assured_count: 0,
             is_reachable: true,
             refusal: None,
-            is_presumed_refusing: false,
+            is_left_to_sender: false,
             push_start: None,
             attempt_count: 0,
             has_ended: false,
@@ -180,7 +181,7 @@ impl ScatterPlan {
 
     pub fn poll(&mut self, now: Instant, view: &impl ScatterView) -> Actions {
         self.observe(now, view);
-        self.presume_refusals(view);
+        self.compare_with_senders(view);
         let (mut actions, mut ready) = (Actions::default(), Vec::new());
         let mut expected_count = view.get_assured_count();
         let overload_delays = OverloadDelays {
@@ -313,14 +314,15 @@ impl ScatterPlan {
         }
     }
 
-    /// Marks the targets that another signer pushes, unless more of them are unassured than the refusals
-    /// in the own third explain. A faulty signer thus withholds about as many shards as validators refuse.
-    fn presume_refusals(&mut self, view: &impl ScatterView) {
+    /// Marks the targets that another signer pushes, unless a clearly larger share of them is unassured
+    /// than of the own third. A faulty signer can thus leave only a few shards to repair.
+    fn compare_with_senders(&mut self, view: &impl ScatterView) {
         let own_len = self.targets.partition_point(|state| state.target.duty == Duty::Own);
         let (own_third, others) = self.targets.split_at_mut(own_len);
-        others.iter_mut().for_each(|state| state.is_presumed_refusing = false);
-        let refusal_count = own_third.iter().filter(|state| state.refusal.is_some()).count();
-        if refusal_count == 0 {
+        others.iter_mut().for_each(|state| state.is_left_to_sender = false);
+        let is_open = |state: &&TargetState| state.is_reachable && state.assured_count == 0;
+        let own_open_count = own_third.iter().filter(is_open).count();
+        if self.is_relayed || own_open_count == 0 {
             return;
         }
         let owners = BTreeSet::from_iter(others.iter().map(|state| state.target.owner));
@@ -332,11 +334,10 @@ impl ScatterPlan {
                     && (is_signed || state.target.duty == Duty::SecondBackup)
             };
             let pushed = others.iter().filter(|state| is_pushed(state));
-            let expected_count = (refusal_count * pushed.clone().count()).div_ceil(own_len);
-            let open = pushed.filter(|state| state.is_reachable && state.assured_count == 0);
+            let expected_count = (own_open_count * pushed.clone().count()).div_ceil(own_len);
             // The root term is about three standard deviations of the difference between two samples.
-            if open.count() <= expected_count + 3 * expected_count.isqrt() {
-                others.iter_mut().for_each(|state| state.is_presumed_refusing |= is_pushed(state));
+            if pushed.filter(is_open).count() <= expected_count + 3 * expected_count.isqrt() {
+                others.iter_mut().for_each(|state| state.is_left_to_sender |= is_pushed(state));
             }
         }
     }
@@ -350,13 +351,15 @@ impl ScatterPlan {
     ) -> Option<Instant> {
         let (timing, duty) = (&self.timing, state.target.duty);
         // The rest of a row that its relay has served is probably down.
-        let is_served = state.assured_count > 0 || state.is_presumed_refusing;
+        let is_served = state.assured_count > 0;
         let not_before = match self.quorum_instant {
             // Those validators will pull their shards when they are back.
-            Some(_) if is_served => return None,
+            Some(_) if is_served || state.is_left_to_sender => return None,
             Some(_) if state.refusal == Some(RefusalCause::Unsigned) => return None,
             Some(instant) => instant + (timing.backup_delay + (instant - self.start)) * duty as u32,
-            None if is_served => self.start + self.get_expectation_timeout()? + timing.slot / 2,
+            None if is_served || state.is_left_to_sender => {
+                self.start + self.get_expectation_timeout()? + timing.slot / 2
+            }
             None if duty == Duty::Own => self.start,
             // Another relay has no batches to add the row to, so it wakes every member for one shard.
             None if self.is_relayed && owner_presence == Presence::Signed => {

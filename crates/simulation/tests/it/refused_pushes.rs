@@ -1,4 +1,4 @@
-//! A validator that is syncing costs a scatter about one push, and still gets its shard.
+//! A validator that is syncing or slow costs a scatter few pushes, and still gets its shard.
 
 use std::{sync::Arc, time::Duration};
 
@@ -9,7 +9,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::support::*;
 
-const VALIDATOR_COUNT: u16 = 105;
+const VALIDATOR_COUNT: u16 = 45;
 
 fn create_config() -> ClusterConfig {
     let mut config = ClusterConfig::new(1, VALIDATOR_COUNT);
@@ -17,11 +17,11 @@ fn create_config() -> ClusterConfig {
     config
 }
 
-/// Restarts `hosts`, which stay syncing while their requests of `stalled_kind` get no reply.
-async fn restart_as_syncing(cluster: &mut Cluster, hosts: &[HostIndex], stalled_kind: u8) {
+/// Restarts `hosts`, which stay syncing while they get no listing.
+async fn restart_as_syncing(cluster: &mut Cluster, hosts: &[HostIndex]) {
     for &host in hosts {
         cluster.get_host(host).behavior.lock().rewrite = Some(Box::new(move |context, message| {
-            (context.kind != stalled_kind || !context.is_initiator).then_some(message)
+            (context.kind != kind::LIST_GUARANTEES || !context.is_initiator).then_some(message)
         }));
     }
     cluster.restart(hosts.iter().copied()).await;
@@ -46,9 +46,9 @@ fn count_pushes(cluster: &Cluster) -> Arc<Mutex<usize>> {
 fn stored_shard_is_not_pushed_again_after_the_quorum() {
     for absent_count in [0, 1] {
         run_with(create_config(), async |cluster| {
-            let syncing_hosts = list_non_guarantors(cluster, 0)[..32].to_vec();
+            let syncing_hosts = list_non_guarantors(cluster, 0)[..13].to_vec();
             cluster.kill(cluster.get_guarantors(0).into_iter().take(absent_count));
-            restart_as_syncing(cluster, &syncing_hosts, kind::LIST_GUARANTEES).await;
+            restart_as_syncing(cluster, &syncing_hosts).await;
             // Its pushes reveal the absent guarantor.
             certify_small(cluster, 0).await;
             cluster.wait_slots(3).await;
@@ -67,8 +67,8 @@ fn stored_shard_is_not_pushed_again_after_the_quorum() {
 #[test]
 fn quorum_that_needs_a_syncing_validator_follows_its_sync() {
     run_with(create_config(), async |cluster| {
-        let syncing_hosts = list_non_guarantors(cluster, 0)[..40].to_vec();
-        restart_as_syncing(cluster, &syncing_hosts, kind::LIST_GUARANTEES).await;
+        let syncing_hosts = list_non_guarantors(cluster, 0)[..18].to_vec();
+        restart_as_syncing(cluster, &syncing_hosts).await;
         let (client, package) = (cluster.create_client(), prepare_small(cluster, 0));
         let submit = async {
             client.submit(&package.signed, Default::default()).await.expect("all finish syncing");
@@ -84,5 +84,23 @@ fn quorum_that_needs_a_syncing_validator_follows_its_sync() {
         };
         let (receipt_instant, sync_instant) = tokio::join!(submit, finish_sync);
         assert!(receipt_instant <= sync_instant + cluster.parameters().slot_duration() * 2 / 3);
+    });
+}
+
+#[test]
+fn slow_validators_get_no_push_from_a_backup() {
+    run_with(create_config(), async |cluster| {
+        certify_small(cluster, 0).await;
+        cluster.wait_slots(1).await;
+        // The quorum needs them, and the transport does not yet call them unreachable.
+        let slow_hosts = list_non_guarantors(cluster, 0)[..18].to_vec();
+        let (client, package) = (cluster.create_client(), prepare_small(cluster, 0));
+        client.warm_up(0).await.expect("core 0 exists");
+        let push_count = count_pushes(cluster);
+        slow_hosts.iter().for_each(|&host| cluster.cpus.stall_host(host, Duration::from_secs(1)));
+        client.submit(&package.signed, Default::default()).await.expect("all hosts resume");
+        cluster.wait_slots(3).await;
+        let retry_count = *push_count.lock() - (usize::from(VALIDATOR_COUNT) - 3);
+        assert!(retry_count <= slow_hosts.len(), "{retry_count} retries");
     });
 }
