@@ -14,8 +14,8 @@ use crate::{
     timing::{MAX_CLOCK_RETRY_DELAY, MIN_CLOCK_POLL_DURATION},
 };
 
-/// A restarted validator signs nothing until a quorum has answered: eleven round trips at most.
-pub(super) const CONCURRENT_QUERY_COUNT: usize = 64;
+/// A restarted validator signs nothing until a quorum has answered: six round trips at most.
+pub(super) const CONCURRENT_QUERY_COUNT: usize = 128;
 pub(super) const BACKOFF: Backoff = Backoff::new(Duration::from_millis(50), MAX_CLOCK_RETRY_DELAY);
 /// This many disagreeing peers in a row suggest that the local clock has drifted.
 const MAX_CONSECUTIVE_DISAGREEMENTS: usize = 3;

@@ -97,6 +97,8 @@ struct Poll {
     /// `start_time`, advanced by the monotonic clock.
     clock: TokioClock,
     readings: BTreeMap<Public, Reading>,
+    /// The peers that the last round has asked.
+    asked_peers: Vec<Public>,
     /// Whether the readings are those of the current validators. Other peers confirm no time.
     is_roster_current: bool,
 }
@@ -108,12 +110,23 @@ impl Poll {
             start_time,
             clock: TokioClock::new(start_time),
             readings: BTreeMap::new(),
+            asked_peers: Vec::new(),
             is_roster_current: false,
         }
     }
 
     fn count_peers(&self, is_counted: impl Fn(&Reading) -> bool) -> usize {
         self.readings.values().filter(|reading| is_counted(reading)).count()
+    }
+
+    /// Returns how many requests of the last round the next one repeats. A round that slow replies have
+    /// ended early has asked few peers, and the others' first requests need no pacing.
+    fn count_repeats(&self) -> usize {
+        self.asked_peers.iter().filter(|key| self.is_pending(key)).count()
+    }
+
+    fn is_pending(&self, key: &Public) -> bool {
+        self.readings.get(key).is_none_or(|last| !last.is_floor_equal)
     }
 
     /// Returns the highest value that more than a third of the validators have reached, and so an
@@ -195,15 +208,14 @@ impl TimeFloorService {
             let (mut poll, mut retry_index) = (Poll::new(&self.chain), 0);
             while !self.chain.agreement.is_irreversible() {
                 self.follow_own_head();
-                let mut pending_count = 0;
+                let mut repeat_count = 0;
                 if self.peers.is_connected_to_two_thirds() {
                     let is_advanced = self.run_round(&mut poll, retry_index, &mut rng).await;
                     retry_index = if is_advanced { 0 } else { retry_index + 1 };
-                    pending_count = (self.peers.count_connections().connected_count)
-                        .saturating_sub(poll.count_peers(|reading| reading.is_floor_equal));
+                    repeat_count = poll.count_repeats();
                 }
                 let (parameters, key) = (self.chain.parameters(), self.chain.own_key);
-                sleep(get_round_delay(parameters, pending_count, retry_index, key)).await;
+                sleep(get_round_delay(parameters, repeat_count, retry_index, key)).await;
             }
             sleep_approximately(CLOCK_CHECK_INTERVAL).await;
             self.follow_own_head();
@@ -239,12 +251,13 @@ impl TimeFloorService {
         if !poll.is_roster_current && self.peers.is_roster_current().await {
             *poll = Poll { is_roster_current: true, ..Poll::new(chain) };
         }
-        let is_pending = |peer: &PeerDetails| {
-            poll.readings.get(&peer.id.0).is_none_or(|last| !last.is_floor_equal)
-        };
-        let requests = Vec::from_iter(self.peers.sample(rng).filter(is_pending))
-            .into_iter()
-            .map(|peer| async move { (peer.id.0, self.fetch_reading(&peer).await) });
+        let peers =
+            Vec::from_iter(self.peers.sample(rng).filter(|peer| poll.is_pending(&peer.id.0)));
+        let mut asked_peers = Vec::new();
+        let requests = peers.into_iter().map(|peer| {
+            asked_peers.push(peer.id.0);
+            async move { (peer.id.0, self.fetch_reading(&peer).await) }
+        });
         let requests = Fanout::new(requests, CONCURRENT_QUERY_COUNT);
         // A silent peer must not delay the next question to those that have answered.
         let idle_timeout = MIN_CLOCK_POLL_DURATION * retry_index.saturating_add(1);
@@ -258,6 +271,7 @@ impl TimeFloorService {
             decide(poll)
         };
         requests.run(add_reading).await;
+        poll.asked_peers = asked_peers;
         self.follow_own_head();
         if let Some(step) = self.select_step(poll) {
             return self.take_step(poll, step).await;
@@ -486,6 +500,7 @@ mod tests {
             start_time,
             clock: TokioClock::new(start_time),
             readings,
+            asked_peers: Vec::new(),
             is_roster_current: true,
         };
         let network_time = start_time + Duration::from_secs(2);

@@ -40,7 +40,8 @@ use crate::request::RequestError;
 const SYNC_DELAY: Duration = Duration::from_millis(100);
 const POLL_RETRY_DELAY: Duration = Duration::from_millis(250);
 const OBSOLESCENCE_POLL_INTERVAL: Duration = Duration::from_secs(2);
-const CONCURRENT_POLL_COUNT: usize = 32;
+/// A restarted validator assures nothing until a quorum has answered: six round trips at most.
+const CONCURRENT_POLL_COUNT: usize = 128;
 /// How long a start waits for a head that fewer than a third claim. It matters only if more disks are
 /// lost than the ledger tolerates, and faulty validators can always cause it.
 const MINORITY_WAIT: Duration = Duration::from_secs(2);
