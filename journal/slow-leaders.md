@@ -33,4 +33,4 @@ On 256 machines with all four changes, which were busier than before, the longes
 | Calls without a reply | It halves the leader's datagrams, but a bare quorum then loses a round to one lost datagram. |
 | The vote as the reply to the leader's call | It saves a third. A voter would have to keep each vote for a repeated call, and hold a call across its sync. |
 | A starved validator declines to lead | It cannot tell a slow machine from an overloaded network, in which all would decline. |
-| No wait for silent voters in round one | A faulty voter could then hide the highest lock and fail the round of a correct leader. |
+| No wait for silent voters in round one | A faulty voter could then hide the highest lock and fail the round of a correct leader. It was [built later](dead-leaders.md). |

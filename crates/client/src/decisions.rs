@@ -59,13 +59,15 @@ impl Decisions {
         undropped.map(|(&position, _)| position).collect()
     }
 
-    /// Returns the end of the first closed `anchor_slots` that have [`MAX_PAGE_LEN`] unknown reports.
+    /// Returns the end of the first closed `anchor_slots` that have [`MAX_PAGE_LEN`] unknown reports,
+    /// without the dropped ones.
     pub fn find_page_end(
         &self,
         anchor_slots: Range<Slot>,
         is_known: impl Fn(&ListPosition) -> bool,
     ) -> Slot {
-        let mut unknown = self.by_position.keys().filter(|position| !is_known(position));
+        let mut unknown =
+            self.list_undropped(..).into_iter().filter(|position| !is_known(position));
         let page_end = unknown.nth(MAX_PAGE_LEN - 1).map(|last| last.anchor_slot.saturating_add(1));
         page_end
             .unwrap_or(Slot::MAX)

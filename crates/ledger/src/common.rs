@@ -4,10 +4,12 @@
 //! single signatures, which delay the block or exceed it. A weaker statement is always safe to sign.
 //!
 //! The leader asks the voters to sign one weaker statement, which leaves out the entries on which
-//! they agree least, so other cores are certified in the same block as usual. If that would leave
-//! out new entries of more than half of the cores, or for a second time those of more than eight,
-//! it uses the single statements. If those exceed a block, every second block lists only the
-//! entries on which voters agree most.
+//! they agree least, so other cores are certified in the same block as usual. It is *insufficient* if
+//! it leaves out new entries of more than half of the cores, or for a second time those of more than
+//! eight. At every second height it also is if it leaves out an old entry that a quorum holds, because
+//! it never certifies one with a bare quorum. The leader then takes the single statements that fit its
+//! link, unless those decide less. If both fall short, every second block lists only the entries on
+//! which voters agree most.
 
 use std::collections::BTreeSet;
 
@@ -21,6 +23,8 @@ const MAX_DEFERRED_CORE_COUNT: usize = 8;
 /// New entries of one part in this many of the cores may be left out. They then wait for one block,
 /// which is no longer than the leader would take to send all single signatures to every voter.
 const DEFERRED_CORES_DIVISOR: usize = 2;
+/// From this retry count on, late shards do not explain why voters differ on an entry.
+pub(crate) const MIN_OLD_RETRY_COUNT: u8 = 2;
 /// One in this many of the voters beyond a quorum may fail to sign.
 const RESERVE_DIVISOR: usize = 8;
 
@@ -33,11 +37,11 @@ struct Part {
 }
 
 /// Returns a statement that a quorum of `statements` implies, each of which has its voter count. It
-/// favours the cores on which voters agree most. Returns `None` if it would delay too many cores.
+/// favours the cores on which voters agree most. Also returns whether it is sufficient.
 pub(crate) fn find_common_statement(
     state: &State,
     statements: &[(&Statement, usize)],
-) -> Option<Statement> {
+) -> Option<(Statement, bool)> {
     let (listed, parameters) = (state.get_listed_entries(), state.parameters());
     let core_count = usize::from(parameters.core_count());
     let tally =
@@ -67,15 +71,19 @@ pub(crate) fn find_common_statement(
     let (mut claims, mut lagging_cores) = (tally.claims, vec![false; core_count]);
     // By the entries' retry count.
     let mut deferred_cores = [BTreeSet::new(), BTreeSet::new()];
+    let mut omits_old_entry = false;
     for Part { core, entry_index, dissenters } in parts {
         let lost_count: usize = dissenters.iter().map(|&index| support_counts[index]).sum();
         if lost_count <= spare_count {
             spare_count -= lost_count;
             dissenters.into_iter().for_each(|index| support_counts[index] = 0);
         } else if let Some(index) = entry_index {
-            claims[index] = Claim::Unknown;
-            if let Some(retry_count @ ..=1) = state.get_retry_count(&listed[index]) {
-                deferred_cores[usize::from(retry_count)].insert(core);
+            let is_held = std::mem::replace(&mut claims[index], Claim::Unknown) == Claim::Held;
+            match state.get_retry_count(&listed[index]) {
+                Some(count @ ..MIN_OLD_RETRY_COUNT) => {
+                    _ = deferred_cores[usize::from(count)].insert(core)
+                }
+                _ => omits_old_entry |= is_held,
             }
         } else {
             lagging_cores[core] = true;
@@ -85,13 +93,15 @@ pub(crate) fn find_common_statement(
     let has_deleted = supporters.clone().all(|each| each.has_deleted);
     let lagging = supporters.filter(|each| each.lagging_cores.iterate_values().contains(&true));
     let [new_count, retried_count] = deferred_cores.map(|cores| cores.len());
-    let is_acceptable = new_count
+    let is_sufficient = new_count
         <= MAX_DEFERRED_CORE_COUNT.max(core_count / DEFERRED_CORES_DIVISOR)
-        && retried_count <= MAX_DEFERRED_CORE_COUNT;
-    is_acceptable.then(|| Statement {
+        && retried_count <= MAX_DEFERRED_CORE_COUNT
+        && (!omits_old_entry || state.header().height.is_multiple_of(2));
+    let statement = Statement {
         claims: claims.into_iter().collect(),
         lagging_cores: lagging_cores.into_iter().collect(),
         sealed_end: lagging.map(|each| each.sealed_end).min().unwrap_or(state.get_settled_end()),
         has_deleted,
-    })
+    };
+    Some((statement, is_sufficient))
 }

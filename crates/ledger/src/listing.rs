@@ -2,22 +2,30 @@
 //!
 //! A leader lists the reports that it has held for a quarter of the interval, or for 1 s if that is
 //! less, in turn from each core. It then lists up to 128 entries that other voters have sent, the
-//! pending entries that are due again, and any backlog, oldest first. A pending entry is due after
-//! 1, 2, 4, 8 and then every 16 blocks.
+//! pending entries that are due again, and any backlog, oldest first.
+//!
+//! A pending entry that the leader holds, or that more than a third have just claimed, is due after 1,
+//! 1, 1, 3 and then every 5 blocks. It has its own queue, which no invented entry can enter. Any other
+//! is due after 1, 2, 4, 8 and then every 16 blocks, but only once its slot is settled, because it
+//! cannot be dropped before.
 
 use std::{collections::BTreeSet, time::Duration};
 
-use coreguard_protocol::Slot;
+use coreguard_protocol::{CoreIndex, Slot};
 use itertools::Itertools;
 
 use crate::{
-    Claim, Draft, Entry, Holdings, MAX_LISTED_ENTRIES, MAX_STATEMENTS_LEN, StatementGroup, Status,
+    Claim, Draft, Entry, Height, Holdings, MAX_LISTED_ENTRIES, MAX_STATEMENTS_LEN, StatementGroup,
+    Status, state::MAX_RETRY_COUNT,
 };
 
 /// The most entries that the leader lists for other voters. Most voters must fetch each one whole.
 const MAX_FORWARDED_COUNT: usize = 128;
 /// New reports leave a quarter of the list to the others.
 const MAX_RECENT_COUNT: usize = MAX_LISTED_ENTRIES * 3 / 4;
+/// The blocks between two listings of a held entry, by its retry count. The last is odd, because some
+/// entries are decided only at every second height.
+const HELD_RETRY_DELAYS: [Height; MAX_RETRY_COUNT as usize + 1] = [1, 1, 1, 3, 5];
 /// A claim that differs from its neighbours adds two runs of up to three bytes to a statement.
 const DISSENT_LEN: usize = 6;
 
@@ -64,15 +72,16 @@ pub(crate) fn interleave(queues: &[Vec<Entry>]) -> impl Iterator<Item = Entry> {
         .flat_map(move |index| queues.iter().filter_map(move |queue| queue.get(index).copied()))
 }
 
-/// Returns the leader's unregistered entries that were stored up to `max_stored_time`. Younger ones
-/// may not have reached all voters, whose statements would then differ.
+/// Returns the leader's undecided entries. It omits unregistered ones that were stored after
+/// `max_stored_time`, which may not have reached all voters, whose statements would then differ.
 pub(crate) fn list_candidates(
     draft: &Draft,
     holdings: &Holdings,
     max_stored_time: Duration,
 ) -> Vec<Entry> {
-    let is_candidate = |(entry, time): &(&Entry, &Duration)| {
-        **time <= max_stored_time && draft.get_status(entry) == Status::Unregistered
+    let is_candidate = |(entry, time): &(&Entry, &Duration)| match draft.get_status(entry) {
+        Status::Unregistered => **time <= max_stored_time,
+        status => status == Status::Pending,
     };
     let candidates = holdings.iterate_entries(..).filter(is_candidate);
     candidates.sorted_by_key(|&(_, time)| time).map(|(entry, _)| *entry).collect()
@@ -89,21 +98,39 @@ pub(crate) fn select_entries(
     let (core_count, core_limit) = (parent.parameters().core_count(), parent.get_core_list_limit());
     let settled_end: Slot = parent.parameters().get_settled_anchor_end(draft.get_slot());
     let (mut recent, mut backlog) = (vec![Vec::new(); core_count.into()], Vec::new());
+    let mut held = vec![BTreeSet::new(); core_count.into()];
     for entry in candidates {
-        match entry.anchor_slot < settled_end {
-            true => backlog.push(entry),
-            false => recent[usize::from(entry.core)].push(entry),
+        match parent.find_last_listing(&entry) {
+            Some((height, retry_count)) => {
+                let due_height = height + HELD_RETRY_DELAYS[usize::from(retry_count)];
+                held[usize::from(entry.core)].insert((due_height, entry));
+            }
+            None if entry.anchor_slot < settled_end => backlog.push(entry),
+            None => recent[usize::from(entry.core)].push(entry),
         }
     }
     // Slots close in order, and each core's certified entries stay in the state until then.
     backlog.sort_by_key(|entry| entry.anchor_slot);
-    let list_due = |core| draft.iterate_due_entries(core).take(core_limit).copied().collect();
+    let list_due = |core: CoreIndex| {
+        let held = (held[usize::from(core)].iter())
+            .take_while(|(due_height, _)| *due_height <= parent.header().height + 1);
+        let settled =
+            draft.iterate_due_entries(core).filter(|entry| entry.anchor_slot < settled_end);
+        let due = held.map(|(_, entry)| entry).interleave(settled);
+        Vec::from_iter(due.unique().take(core_limit).copied())
+    };
     let due = Vec::from_iter((0..core_count).map(list_due));
 
     let mut list = List::new(draft);
     list.extend(MAX_RECENT_COUNT, interleave(&recent));
-    let is_new = |entry: &Entry| draft.get_status(entry) == Status::Unregistered;
-    list.extend(MAX_FORWARDED_COUNT, interleave(forwarded).filter(is_new));
+    // Faulty voters can invent these. So each must be of a slot in which it can be dropped at once, and
+    // of a core whose earlier ones all fit in this block.
+    let is_admitted = |entry: &Entry| {
+        draft.get_status(entry) == Status::Unregistered
+            && entry.anchor_slot < parent.get_settled_end()
+            && due[usize::from(entry.core)].len() < core_limit
+    };
+    list.extend(MAX_FORWARDED_COUNT, interleave(forwarded).filter(is_admitted));
     list.extend((MAX_LISTED_ENTRIES - list.entries.len()) / 2, interleave(&due));
     list.extend(
         MAX_LISTED_ENTRIES,

@@ -14,7 +14,8 @@ use std::{
 use coreguard_ledger::{Header, Height};
 use coreguard_network::TrafficClass;
 use coreguard_protocol::{
-    CoreIndex, Epoch, Parameters, Slot, VerifiedGuarantee, messages::ListPosition,
+    CoreIndex, Epoch, Parameters, Slot, VerifiedGuarantee,
+    messages::{ListPosition, MAX_GUARANTEE_KEYS},
 };
 use futures::{FutureExt, future::join_all};
 use tokio::time::Instant;
@@ -432,8 +433,10 @@ impl Follower {
         // An invented report, about which validators are unsure, must not hide the others.
         let hashes = unknown.iter().take(MAX_SEARCHED_COUNT).map(|position| position.report_hash);
         let hashes = Vec::from_iter(hashes);
-        let found = self.client.recovery.find_known_reports(&hashes, TrafficClass::Reads);
-        let found = found.boxed().await.into_iter().flatten();
+        // Each chunk with such a report takes a timeout.
+        let searches = (hashes.chunks(MAX_GUARANTEE_KEYS))
+            .map(|chunk| self.client.recovery.find_known_reports(chunk, TrafficClass::Reads));
+        let found = join_all(searches).boxed().await.into_iter().flatten().flatten();
         self.add_candidates(found.filter(|each| positions.contains(&each.into())).collect());
     }
 

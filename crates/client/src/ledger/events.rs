@@ -1,6 +1,6 @@
 //! Proven events: by index, by anchor slot, and of one package.
 
-use std::ops::Range;
+use std::{collections::BTreeMap, ops::Range};
 
 use coreguard_ledger::{
     CoreEvents, Entry, Event, EventKind, EventProof, Header, MAX_READ_ENTRIES, MAX_READ_EVENTS,
@@ -146,9 +146,11 @@ impl Client {
 
     /// Replaces each undecided one of `events` by the event that has decided its entry, if there is one.
     async fn fetch_late_decisions(&self, events: &mut [Event]) -> Result<(), Error> {
-        let mut undecided =
-            Vec::from_iter(events.iter_mut().filter(|event| event.kind == EventKind::Undecided));
-        for batch in undecided.chunks_mut(MAX_READ_ENTRIES) {
+        let Some(&last_event) = events.last() else { return Ok(()) };
+        let undecided = events.iter_mut().filter(|event| event.kind == EventKind::Undecided);
+        let mut undecided = BTreeMap::from_iter(undecided.map(|event| (event.entry, event)));
+        self.scan_late_decisions(&last_event, &mut undecided).await?;
+        for batch in Vec::from_iter(undecided.into_values()).chunks_mut(MAX_READ_ENTRIES) {
             let entries = Vec::from_iter(batch.iter().map(|event| event.entry));
             for decision in self.fetch_decisions(entries).await? {
                 let events = batch.iter_mut().filter(|event| event.entry == decision.entry);
@@ -156,6 +158,40 @@ impl Client {
             }
         }
         events.sort_by_key(|event| (event.height, event.index));
+        Ok(())
+    }
+
+    /// Reads the events after `last_event`, and replaces and removes those of `undecided` that they
+    /// decide. At the head it removes all. Faulty leaders can leave thousands of entries undecided, so it
+    /// continues while that has taken fewer requests than a lookup of the remaining ones would.
+    async fn scan_late_decisions(
+        &self,
+        last_event: &Event,
+        undecided: &mut BTreeMap<Entry, &mut Event>,
+    ) -> Result<(), Error> {
+        let mut start = RangeStart::Slot(last_event.get_slot(self.parameters()));
+        let mut page_count = 1;
+        while undecided.len() > page_count * MAX_READ_ENTRIES {
+            let starts = [(last_event.entry.core, start)];
+            let page =
+                self.fetch_event_pages(Position::default(), &starts, Slot::MAX).await?.remove(0);
+            let indices = page.range.get_indices();
+            if matches!(start, RangeStart::Index(index) if index != indices.start) {
+                // The events in between are deleted.
+                break;
+            }
+            for decision in
+                page.range.events.iter().filter(|event| event.kind != EventKind::Undecided)
+            {
+                if let Some(event) = undecided.remove(&decision.entry) {
+                    *event = *decision;
+                }
+            }
+            if page.is_at_head() {
+                undecided.clear();
+            }
+            (start, page_count) = (RangeStart::Index(indices.end), page_count + 1);
+        }
         Ok(())
     }
 

@@ -78,6 +78,11 @@ impl<'a> Context<'a> {
         self.own_index.is_some_and(|index| self.state.voters().get_key(index).is_some())
     }
 
+    /// Returns false if the voter at `index` is known to be down.
+    pub fn is_reachable(&self, index: ValIndex) -> bool {
+        !self.host.is_unreachable(&self.state.voters().get_validator(index))
+    }
+
     pub fn create_ballot(&self, round: Round, subject: Subject) -> Ballot {
         Ballot { parent_hash: self.state.hash(), round, subject }
     }

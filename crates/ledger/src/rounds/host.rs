@@ -133,6 +133,8 @@ pub struct Effects {
     pub messages: Vec<(Recipient, Envelope)>,
     /// Validators that claim a later head, whose blocks or snapshot should be fetched.
     pub sync_peers: Vec<Public>,
+    /// Validators to ping, so that [`Host::is_unreachable`] is current when they are to lead.
+    pub probed_peers: Vec<Public>,
     /// The blocks that have become final, in order. A snapshot leaves a gap.
     pub blocks: Vec<FinalBlock>,
 }

@@ -13,7 +13,7 @@ use super::{
     candidate::Candidate,
     context::Context,
     proposer::Proposer,
-    timing::{POLL_INTERVAL, get_collection_time},
+    timing::{POLL_INTERVAL, get_collection_time, get_proposal_deadline},
 };
 use crate::{
     Ballot, Block, Certificate, Contribution, Message, Proposal, Round, Subject, VoterSignature,
@@ -44,8 +44,8 @@ pub struct Leader {
     round_certificate: Option<Certificate>,
     /// The monotonic time before which no block is proposed.
     due_time: Duration,
-    /// The time until which the leader waits for slow voters.
-    collection_end: Duration,
+    /// The time at which this validator has entered the round.
+    start_time: Duration,
     contributors: BTreeSet<ValIndex>,
     /// How many of them have the head's state on their disks.
     state_copy_count: usize,
@@ -70,7 +70,7 @@ impl Leader {
             round,
             round_certificate,
             due_time,
-            collection_end: context.now + get_collection_time(round),
+            start_time: context.now,
             contributors: BTreeSet::new(),
             state_copy_count: 0,
             proposer: Proposer::default(),
@@ -187,6 +187,26 @@ impl Leader {
         None
     }
 
+    /// Returns until when to wait for the statements of slow voters, if those could decide an entry
+    /// that earlier blocks have left pending. Each listing of that entry prolongs the wait, which
+    /// always ends before the voters' timeout.
+    fn get_statement_deadline(&self, context: &Context) -> Option<Duration> {
+        let state = context.state;
+        let max_deadline = get_proposal_deadline(state, self.round, self.start_time, self.due_time)
+            - get_collection_time(0);
+        let find_deadline = |missing_count| {
+            let retry_count = self.proposer.find_max_retry_count(state, missing_count)?;
+            let duration = get_collection_time(self.round) * (1 + u32::from(retry_count));
+            Some(max_deadline.min(self.start_time + duration)).filter(|&end| context.now < end)
+        };
+        // This bound usually saves asking the host about each silent voter.
+        let voter_count = state.voters().get_count();
+        find_deadline(voter_count - self.contributors.len())?;
+        let silent =
+            (0..voter_count as ValIndex).filter(|index| !self.contributors.contains(index));
+        find_deadline(silent.filter(|&index| context.is_reachable(index)).count())
+    }
+
     fn propose_block(&mut self, context: &mut Context) -> Option<Duration> {
         let (state, quorum) = (context.state, context.state.parameters().quorum());
         // The block's parent state must outlast the loss of a third of the disks.
@@ -195,24 +215,28 @@ impl Leader {
         {
             return None;
         }
-        // After round zero, any voter that is still silent may have the highest lock. The first block
-        // waits for the keys.
+        // Any voter that is still silent may have the highest lock. But a quorum without a lock can
+        // decide alone, so round one, which usually follows a dead leader, does not wait for one.
+        // Faulty voters can then fail it, and later rounds wait. The first block waits for the keys.
+        let awaits_all = self.round > 1 || !self.locks.is_empty() || state.header().height == 0;
+        let collection_end =
+            self.start_time + get_collection_time(if awaits_all { self.round } else { 0 });
         let is_complete = self.contributors.len() == state.voters().get_count()
-            || self.round == 0
-                && state.header().height > 0
-                && self.proposer.count_most_common() >= quorum;
+            || !awaits_all && self.proposer.count_most_common() >= quorum;
         // The authority waits for each record, and the schedule may be about to end.
         let has_record = !context.host.get_records(state.get_schedule_end_epoch(), 1).0.is_empty();
         let due_time = if has_record { context.now } else { self.due_time };
-        if !is_complete && context.now < self.collection_end {
-            return Some(self.collection_end);
+        if !is_complete && context.now < collection_end {
+            return Some(collection_end);
+        }
+        if let Some(deadline) = self.get_statement_deadline(context) {
+            return Some(deadline);
         }
         if let Some(deadline) = self.proposer.collect_common_signatures(context, self.round) {
             return Some(deadline);
         }
-        let start_time = if is_complete { due_time } else { due_time.max(self.collection_end) };
-        if context.now < start_time {
-            return Some(start_time);
+        if context.now < due_time {
+            return Some(due_time);
         }
         self.request_locked_blocks(context);
         if self.locks.values().next_back().is_some_and(|lock| lock.candidate.is_none()) {

@@ -219,8 +219,9 @@ impl Replica {
             let state = self.view.state.read();
             let is_voter =
                 state.as_ref().is_some_and(|state| state.voters().find_index(&sender).is_some());
-            if is_next && is_voter && !is_probe && envelope.encoded_size() <= MAX_EARLY_MESSAGE_LEN
-            {
+            // Voters send a round change at once if the leader is down, and do not repeat it.
+            let is_kept = !matches!(envelope.message, Message::Status(_));
+            if is_next && is_voter && is_kept && envelope.encoded_size() <= MAX_EARLY_MESSAGE_LEN {
                 self.early_messages.insert(sender, envelope);
             }
         }

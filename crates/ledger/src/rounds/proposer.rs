@@ -1,6 +1,6 @@
 //! Builds a new block from the voters' contributions.
 
-use std::{cmp::Reverse, collections::BTreeMap, sync::Arc, time::Duration};
+use std::{cmp::Reverse, collections::BTreeMap, slice, sync::Arc, time::Duration};
 
 use coreguard_protocol::{RecordList, Signature, ValIndex, codec::Encode};
 use itertools::Itertools;
@@ -11,19 +11,23 @@ use super::{
     timing::get_collection_time,
 };
 use crate::{
-    Body, Contribution, Entry, KeyAnnouncement, MAX_AGGREGATED_STATEMENTS, MAX_BLOCK_RECORDS,
-    MAX_STATEMENTS_LEN, Message, Round, SignedStatement, State, Statement, StatementGroup,
-    VoterSignature,
+    Body, Claim, Contribution, Entry, KeyAnnouncement, MAX_AGGREGATED_STATEMENTS,
+    MAX_BLOCK_RECORDS, MAX_STATEMENTS_LEN, Message, Round, SignedStatement, State, Statement,
+    StatementGroup, Status, VoterSignature,
     collector::SignatureCollector,
-    common::find_common_statement,
+    common::{MIN_OLD_RETRY_COUNT, find_common_statement},
     listing::{list_candidates, select_entries, select_retries},
     message::MAX_FORWARDED_ENTRIES,
+    state::MAX_RETRY_COUNT,
 };
 
 /// From this many voters, one pairing check costs less than their Ed25519 signatures.
 const MIN_AGGREGATE_SIZE: usize = 48;
 /// At 1,023 voters, this many single signatures take the leader's link about as long as a round trip.
 const MAX_SINGLE_SIGNATURES: usize = 128;
+/// The most bytes of statements on new entries that a leader sends to all voters together. They take
+/// 1.6 s at 500 Mbit/s. Longer ones fail their round, and the next list is then longer still.
+const MAX_BROADCAST_LEN: usize = 100_000_000;
 /// The most bytes of a group besides its statement, for each voter.
 const SIGNER_LEN: usize = 68;
 /// One part in this many of the raw clock is not counted, since its oscillator may run fast.
@@ -40,6 +44,8 @@ type Signer = (ValIndex, VoterSignature, Signature);
 /// A weaker statement that the leader has asked the voters to sign.
 struct CommonStatement {
     statement: Statement,
+    /// Whether the single statements need no consideration once a quorum has signed.
+    is_sufficient: bool,
     collector: SignatureCollector,
     deadline: Duration,
     /// Set once a quorum has signed.
@@ -51,6 +57,8 @@ pub struct Proposer {
     /// `None` until the leader has decided whether it needs one.
     common: Option<Option<CommonStatement>>,
     statements: BTreeMap<Statement, Vec<Signer>>,
+    /// For each listed entry, the number of unverified statements with each [`Claim`].
+    claim_counts: Vec<[usize; 3]>,
     forwarded: Vec<Vec<Entry>>,
     keys: Vec<KeyAnnouncement>,
 }
@@ -63,6 +71,12 @@ impl Proposer {
         if statement
             .is_well_formed(state.get_listed_entries().len(), state.parameters().core_count())
         {
+            self.claim_counts.resize(state.get_listed_entries().len(), [0; 3]);
+            for (counts, claim) in
+                self.claim_counts.iter_mut().zip(statement.claims.iterate_values())
+            {
+                counts[claim as usize] += 1;
+            }
             self.statements.entry(statement).or_default().push((
                 index,
                 common_signature,
@@ -83,6 +97,34 @@ impl Proposer {
         self.statements.values().map(Vec::len).max().unwrap_or(0)
     }
 
+    /// Returns the highest retry count of the entries that are listed again, and whose decision
+    /// depends on `missing_count` further statements. Invalid signatures can make an entry seem
+    /// decided without those, so at the highest count it depends on any that is missing.
+    pub fn find_max_retry_count(&self, state: &State, missing_count: usize) -> Option<u8> {
+        let parameters = state.parameters();
+        let is_decided = |counts: &[usize; 3], added_count| {
+            counts[Claim::Held as usize] + added_count >= parameters.quorum()
+                || counts[Claim::Denied as usize] + added_count >= parameters.two_thirds()
+        };
+        let listed = state.get_listed_entries().iter().zip(&self.claim_counts);
+        let decidable =
+            listed.filter(|(_, counts)| missing_count > 0 && is_decided(counts, missing_count));
+        let retry_counts = decidable.filter_map(|(entry, counts)| {
+            (state.get_retry_count(entry))
+                .filter(|&count| count == MAX_RETRY_COUNT || count > 0 && !is_decided(counts, 0))
+        });
+        retry_counts.max()
+    }
+
+    /// Iterates over the listed entries that more than a third claim to hold, so that they are not invented.
+    fn iterate_confirmed_entries(&self, state: &State) -> impl Iterator<Item = Entry> {
+        let threshold = state.parameters().confirmation_threshold();
+        let listed = state.get_listed_entries().iter().zip(&self.claim_counts);
+        listed
+            .filter(move |(_, counts)| counts[Claim::Held as usize] >= threshold)
+            .map(|(entry, _)| *entry)
+    }
+
     /// Returns whether the contributed statements would delay the block's new entries.
     fn needs_common_statement(&self, state: &State) -> bool {
         let counts = self.statements.values().map(Vec::len).sorted().rev();
@@ -90,10 +132,8 @@ impl Proposer {
         let aggregated_count: usize = aggregated.filter(|&count| count >= MIN_AGGREGATE_SIZE).sum();
         let lens = (self.statements.iter())
             .map(|(statement, signers)| statement.encoded_size() + SIGNER_LEN * signers.len());
-        let is_new = |entry| state.get_retry_count(entry) == Some(0);
         aggregated_count + MAX_SINGLE_SIGNATURES < state.parameters().quorum()
-            && (state.get_listed_entries().iter().any(is_new)
-                || lens.sum::<usize>() > MAX_STATEMENTS_LEN)
+            && (has_new_entry(state) || lens.sum::<usize>() > MAX_STATEMENTS_LEN)
     }
 
     /// Asks for signatures of a common statement if that is needed, and returns until when to wait.
@@ -121,12 +161,19 @@ impl Proposer {
             return None;
         }
         let counts = self.statements.iter().map(|(statement, signers)| (statement, signers.len()));
-        let statement = find_common_statement(context.state, &Vec::from_iter(counts))?;
+        let (statement, is_sufficient) =
+            find_common_statement(context.state, &Vec::from_iter(counts))?;
         let message = Message::GetSignature(statement.clone().into());
         context.broadcast_message(message.clone());
         context.send_message(context.identity.secret.public(), message);
         let deadline = context.now + 2 * get_collection_time(round);
-        Some(CommonStatement { statement, collector: Default::default(), deadline, group: None })
+        Some(CommonStatement {
+            statement,
+            is_sufficient,
+            collector: Default::default(),
+            deadline,
+            group: None,
+        })
     }
 
     pub fn add_common_signature(
@@ -151,13 +198,21 @@ impl Proposer {
             let margin_ms = get_origin_margin_ms(state.parameters(), round);
             origin.retention_time_ms = origin.retention_time_ms.saturating_sub(margin_ms);
             state = origin_state.insert(State::from_origin(state.network().clone(), origin).ok()?);
-        } else if let Some(Some(CommonStatement { group: Some(group), .. })) = &self.common {
+        } else if let Some(Some(CommonStatement {
+            group: Some(group), is_sufficient: true, ..
+        })) = &self.common
+        {
             body.statements = vec![group.clone()];
         } else {
             let groups = self.verify_statements(context);
             body.statements = select_statements(state, &groups);
-            let is_complete =
-                state.tally_statements(&body.statements) == state.tally_statements(&groups);
+            if let Some(Some(CommonStatement { group: Some(group), .. })) = &self.common
+                && count_decided(state, slice::from_ref(group))
+                    > count_decided(state, &body.statements)
+            {
+                body.statements = vec![group.clone()];
+            }
+            let is_complete = decides_enough(state, &body.statements, &groups);
             // Faulty voters can cause this at will, so every second block has the normal list.
             let may_retry = !state.header().height.is_multiple_of(2);
             oversized_groups = (may_retry && !is_complete).then_some(groups);
@@ -182,8 +237,10 @@ impl Proposer {
         } else {
             let delay = state.voters().roster().get_block_interval() / LISTING_DELAY_DIVISOR;
             let max_stored_time = context.now.saturating_sub(delay.min(MAX_LISTING_DELAY));
-            let candidates =
+            let mut candidates =
                 list_candidates(&draft, &context.view.holdings.lock(), max_stored_time);
+            let confirmed = self.iterate_confirmed_entries(state);
+            candidates.extend(confirmed.filter(|entry| draft.get_status(entry) == Status::Pending));
             self.forwarded.shuffle(&mut context.outbox.rng);
             select_entries(&draft, candidates, &self.forwarded)
         };
@@ -225,10 +282,15 @@ impl Proposer {
 }
 
 /// Returns whether a new block of `round` carries the offered records. A record that voters contradict
-/// fails its round, so every second later round omits them. With slow disks or links, the same round
-/// decides each height, so the height selects those rounds.
+/// fails its round, so round one or two omits them, and then every fourth. With slow disks or links,
+/// about the same round decides each height, so the next height omits them two rounds apart.
 fn is_record_round(state: &State, round: Round) -> bool {
-    round == 0 || (state.header().height + u64::from(round)).is_multiple_of(2)
+    let (height, round) = (state.header().height, u64::from(round));
+    match round {
+        0 => true,
+        1 | 2 => (height + round).is_multiple_of(2),
+        _ => !(2 * (height % 2) + round).is_multiple_of(4),
+    }
 }
 
 /// Returns whether the final records of `state` cover `time`.
@@ -237,12 +299,39 @@ fn is_scheduled(state: &State, time: Duration) -> bool {
     parameters.get_epoch_index(parameters.get_slot(time)) < state.get_schedule_end_epoch()
 }
 
+/// Returns whether the head lists an entry for the first time.
+fn has_new_entry(state: &State) -> bool {
+    state.get_listed_entries().iter().any(|entry| state.get_retry_count(entry) == Some(0))
+}
+
+/// Returns the number of listed entries that `groups` decide.
+fn count_decided(state: &State, groups: &[StatementGroup]) -> usize {
+    state.tally_statements(groups).claims.iter().filter(|&&claim| claim != Claim::Unknown).count()
+}
+
+/// Returns whether `selected` decide most of the entries that `groups` do, and each old one that a
+/// quorum holds.
+fn decides_enough(state: &State, selected: &[StatementGroup], groups: &[StatementGroup]) -> bool {
+    let [tally, full_tally] = [selected, groups].map(|groups| state.tally_statements(groups));
+    let omits_old_entry =
+        itertools::izip!(&**state.get_listed_entries(), &tally.claims, &full_tally.claims)
+            .filter(|&(_, claim, full_claim)| *full_claim == Claim::Held && claim != full_claim)
+            .any(|(entry, ..)| state.get_retry_count(entry) >= Some(MIN_OLD_RETRY_COUNT));
+    tally == full_tally
+        || !omits_old_entry && 2 * count_decided(state, selected) > count_decided(state, groups)
+}
+
 /// Returns the shortest prefix of `groups` that proves as much as any that fits a block.
 fn select_statements(state: &State, groups: &[StatementGroup]) -> Vec<StatementGroup> {
+    // A list without new entries may be that of `select_retries`, whose statements must all fit.
+    let max_len = match has_new_entry(state) {
+        true => MAX_STATEMENTS_LEN.min(MAX_BROADCAST_LEN / state.voters().get_count()),
+        false => MAX_STATEMENTS_LEN,
+    };
     let mut total_len = 0;
     let fitting = groups.iter().take_while(|group| {
         total_len += group.encoded_size();
-        total_len <= MAX_STATEMENTS_LEN
+        total_len <= max_len
     });
     let lens = Vec::from_iter(0..fitting.count());
     // More statements never prove less, so a binary search finds it.

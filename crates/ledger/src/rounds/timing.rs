@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use coreguard_protocol::ValIndex;
 
-use crate::{Round, State, tree::hash_value};
+use crate::{Height, Round, State, tree::hash_value};
 
 /// The voters that may lead each round after the first. With a third of the voters faulty, all of
 /// them are in one round of 10^15.
@@ -13,6 +13,11 @@ pub const CANDIDATE_COUNT: u32 = 32;
 pub const ATTEMPT_INTERVAL: Duration = Duration::from_secs(1);
 /// How often a condition of the host is checked again.
 pub const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// The transport takes less than this to find that a pinged validator is down.
+const PROBE_DURATION: Duration = Duration::from_millis(2_500);
+/// With a third of the voters down, all of this many candidates are at one height in 700.
+const PROBED_CANDIDATE_COUNT: usize = 5;
 
 const BASE_TIMEOUT: Duration = Duration::from_secs(2);
 /// It covers an intercontinental round trip, two writes of the log, and the broadcast of a proposal.
@@ -26,12 +31,31 @@ const TIMEOUT_PER_MISSING_KEY: Duration = Duration::from_millis(25);
 
 /// Returns the voter that leads round zero if `attempt` is zero, or a candidate for a later round.
 pub fn select_leader(state: &State, round: Round, attempt: u32) -> ValIndex {
+    select_leader_after(state, state.header().height, round, attempt)
+}
+
+/// As [`select_leader`], for the block after the one at `height`, unless the voters' record changes.
+fn select_leader_after(state: &State, height: Height, round: Round, attempt: u32) -> ValIndex {
     // Before the first block, validators may have different records with the same voters.
-    let height = state.header().height;
     let seed = if height == 0 { state.hash() } else { state.get_voter_record().seed };
     let hash =
         hash_value(&(b"coreguard_ledger_leader", seed, height, round, attempt % CANDIDATE_COUNT));
     (u64::from_le_bytes(hash.as_chunks().0[0]) % state.voters().get_count() as u64) as ValIndex
+}
+
+/// Returns the voters to ping at this height, so that a dead one is known before its turn: a later
+/// leader of round zero, and the candidates that replace a nearer one if that is down.
+pub fn list_probed_voters(state: &State, is_reachable: impl Fn(ValIndex) -> bool) -> Vec<ValIndex> {
+    let distance = PROBE_DURATION.div_duration_f64(state.get_block_interval()).ceil() as Height;
+    let near_height = state.header().height + distance;
+    let mut indices = vec![select_leader_after(state, near_height + distance, 0, 0)];
+    if !is_reachable(select_leader_after(state, near_height, 0, 0)) {
+        let candidates =
+            (0..CANDIDATE_COUNT).map(|attempt| select_leader_after(state, near_height, 1, attempt));
+        indices
+            .extend(candidates.filter(|&index| is_reachable(index)).take(PROBED_CANDIDATE_COUNT));
+    }
+    indices
 }
 
 /// Returns how long the leader of `round` may be silent.

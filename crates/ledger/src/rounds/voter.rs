@@ -102,6 +102,11 @@ impl Voter {
                 | Record::Events(_) => {}
             }
         }
+        if context.own_index.is_some() {
+            let indices = timing::list_probed_voters(context.state, |i| context.is_reachable(i));
+            let keys = indices.into_iter().map(|index| context.state.voters().get_validator(index));
+            context.outbox.effects.probed_peers.extend(keys);
+        }
         voter.start_round(context);
         voter
     }
@@ -215,9 +220,7 @@ impl Voter {
             self.round.leader =
                 Some(Leader::new(context, self.round.certificate.clone(), self.due_time));
         }
-        let is_leader_down =
-            context.host.is_unreachable(&context.state.voters().get_validator(index));
-        self.round.deadline = match is_leader_down && context.own_index.is_some() {
+        self.round.deadline = match !context.is_reachable(index) && context.own_index.is_some() {
             true => context.now,
             false => {
                 timing::get_proposal_deadline(context.state, round, context.now, self.due_time)

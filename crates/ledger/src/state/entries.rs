@@ -70,7 +70,7 @@ impl Default for SetHash {
 pub struct Entries {
     pub registrations: BTreeMap<Entry, Registration>,
     /// The pending entries, in the order in which each core's are listed again.
-    queue: BTreeSet<(CoreIndex, u8, Height, Entry)>,
+    queue: BTreeSet<(CoreIndex, Height, Entry)>,
 }
 
 impl Entries {
@@ -93,11 +93,11 @@ impl Entries {
                 Some(new) => self.registrations.insert(entry, new),
                 None => self.registrations.remove(&entry),
             };
-            if let Some(Registration::Pending { due_height, retry_count }) = old {
-                self.queue.remove(&(entry.core, retry_count, due_height, entry));
+            if let Some(Registration::Pending { due_height, .. }) = old {
+                self.queue.remove(&(entry.core, due_height, entry));
             }
-            if let Some(Registration::Pending { due_height, retry_count }) = new {
-                self.queue.insert((entry.core, retry_count, due_height, entry));
+            if let Some(Registration::Pending { due_height, .. }) = new {
+                self.queue.insert((entry.core, due_height, entry));
             }
         }
     }
@@ -106,14 +106,10 @@ impl Entries {
         self.registrations.range(range).map(|(entry, _)| entry)
     }
 
-    /// Iterates over the pending entries of `core` that are due at `height`, by retry count and
-    /// then most overdue first.
+    /// Iterates over the pending entries of `core` that are due at `height`, most overdue first.
     pub fn iterate_due(&self, core: CoreIndex, height: Height) -> impl Iterator<Item = &Entry> {
-        let get_range = move |count| {
-            (core, count, 0, Entry::default())..(core, count, height + 1, Entry::default())
-        };
-        let due = (0..=MAX_RETRY_COUNT).flat_map(move |count| self.queue.range(get_range(count)));
-        due.map(|(.., entry)| entry)
+        let range = (core, 0, Entry::default())..(core, height + 1, Entry::default());
+        self.queue.range(range).map(|(.., entry)| entry)
     }
 
     pub fn count_pending(&self) -> usize {

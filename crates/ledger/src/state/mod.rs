@@ -12,6 +12,7 @@ use coreguard_protocol::{
     CoreIndex, EpochIndex, Hash, Network, Parameters, Public, ScheduleRecord, SignedRecord, Slot,
 };
 
+pub(crate) use self::entries::MAX_RETRY_COUNT;
 use self::{
     entries::{Entries, Registration, SetHash},
     retention::RetentionMarks,
@@ -22,7 +23,8 @@ pub use self::{
     transition::{Draft, Transition},
 };
 use crate::{
-    BlockError, CoreSummary, Entry, EventTrees, Header, KeyAnnouncement, Origin, Status, Voters,
+    BlockError, CoreSummary, Entry, EventTrees, Header, Height, KeyAnnouncement, Origin, Status,
+    Voters,
     tree::{CoreState, compute_summaries_root, hash_value},
     voters::KeyTable,
 };
@@ -207,8 +209,15 @@ impl State {
 
     /// Returns how many blocks have listed `entry` again, up to a limit, if it is pending.
     pub(crate) fn get_retry_count(&self, entry: &Entry) -> Option<u8> {
-        match self.entries.registrations.get(entry)? {
-            Registration::Pending { retry_count, .. } => Some(*retry_count),
+        self.find_last_listing(entry).map(|(_, retry_count)| retry_count)
+    }
+
+    /// Returns the height of the last block that lists `entry`, and its retry count, if it is pending.
+    pub(crate) fn find_last_listing(&self, entry: &Entry) -> Option<(Height, u8)> {
+        match *self.entries.registrations.get(entry)? {
+            Registration::Pending { due_height, retry_count } => {
+                Some((due_height.saturating_sub(1 << retry_count), retry_count))
+            }
             Registration::Certified | Registration::Dropped => None,
         }
     }

@@ -3,12 +3,15 @@
 use std::{collections::VecDeque, ops::Range, time::Duration};
 
 use coreguard_ledger::{
-    CertifiedBlock, Envelope, MAX_LISTED_ENTRIES, Message, Recipient, State, Status, VoterSignature,
+    Body, CertifiedBlock, Envelope, MAX_LISTED_ENTRIES, Message, Recipient, State, Status,
+    VoterSignature,
 };
 use coreguard_protocol::{CoreIndex, Slot, ValIndex, codec::Encode};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 
 use crate::{
-    fixture::{Fixture, SLOT_MS, create_entry},
+    fixture::{Fixture, SLOT_MS, create_block, create_entry, finalize_block},
     node::Node,
 };
 
@@ -47,6 +50,27 @@ impl Cluster {
     fn store_shards(&mut self, core: CoreIndex, anchor_slot: Slot, numbers: Range<u32>) {
         for entry in numbers.map(|number| create_entry(core, anchor_slot, number)) {
             self.nodes.iter_mut().for_each(|node| node.store_shard(entry));
+        }
+    }
+
+    fn get_slot(&self) -> Slot {
+        START_SLOT + self.now.as_secs() as Slot
+    }
+
+    /// Finalizes the block of a faulty leader, which has no statements and invents a full list for core zero.
+    fn finalize_faulty_block(&mut self) {
+        self.now += Duration::from_secs(1);
+        let block = self.nodes[0].read_state(|state| {
+            let first_number = (state.header().height as u32) << 16;
+            let numbers = (first_number..).take(state.get_core_list_limit());
+            let entries = numbers.map(|number| create_entry(0, self.get_slot(), number)).collect();
+            let body = Body { entries, ..Body::default() };
+            let block = create_block(state, u64::from(self.get_slot()) * SLOT_MS, body);
+            finalize_block(block, state.parameters().quorum() as ValIndex)
+        });
+        for node in &mut self.nodes {
+            node.replica.import_block(block.clone()).unwrap();
+            node.replica.take_effects();
         }
     }
 
@@ -242,4 +266,58 @@ fn proposal_names_each_held_entry_by_about_four_bytes() {
     });
     assert_eq!(block.block.body.entries.len(), 600);
     assert!(proposal_len < 4 * 600 + 600, "the proposal has {proposal_len} bytes");
+}
+
+#[test]
+fn invented_entries_neither_delay_a_held_one_nor_accumulate() {
+    let (mut cluster, rng) = (Cluster::new(6, 1 << 20, false), &mut ChaCha8Rng::seed_from_u64(0));
+    cluster.finalize_block(|_, _| {});
+    let mut held_entries = VecDeque::new();
+    for number in 0..90 {
+        held_entries.push_back(create_entry(0, cluster.get_slot(), number));
+        cluster.store_shards(0, cluster.get_slot(), number..number + 1);
+        match rng.random_bool(0.3) {
+            true => cluster.finalize_faulty_block(),
+            false => drop(cluster.finalize_block(|_, _| {})),
+        }
+        cluster.nodes[0].read_state(|state| {
+            held_entries.retain(|entry| {
+                matches!(state.get_status(entry), Status::Unregistered | Status::Pending)
+            });
+            assert!(
+                held_entries
+                    .front()
+                    .is_none_or(|oldest| oldest.anchor_slot + 15 > state.get_slot())
+            );
+            assert!(state.count_pending_entries() < 12 * state.get_core_list_limit());
+        });
+    }
+}
+
+#[test]
+fn forwarded_entries_of_unsettled_slots_are_not_listed() {
+    let mut cluster = Cluster::new(6, 1 << 20, false);
+    for _ in 0..4 {
+        let block = cluster.finalize_block(|_, message| {
+            if let Message::Contribution(contribution) = message {
+                contribution.entries = vec![create_entry(0, START_SLOT, 0)];
+            }
+        });
+        assert_eq!(block.block.body.entries, []);
+    }
+}
+
+#[test]
+fn report_whose_shards_are_late_is_certified_without_a_further_delay() {
+    let mut cluster = Cluster::new(6, 1 << 20, false);
+    let entry = create_entry(0, START_SLOT, 0);
+    cluster.finalize_block(|_, _| {});
+    cluster.nodes[..4].iter_mut().for_each(|node| node.store_shard(entry));
+    let mut listing_count = 0;
+    while listing_count < 2 {
+        listing_count += cluster.finalize_block(|_, _| {}).block.body.entries.len();
+    }
+    cluster.store_shards(0, START_SLOT, 0..1);
+    (0..2).for_each(|_| drop(cluster.finalize_block(|_, _| {})));
+    assert_eq!(cluster.nodes[0].read_state(|state| state.get_status(&entry)), Status::Certified);
 }

@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, time::Duration};
 use coreguard_ledger::{
     Ballot, Block, BlockError, Body, Certificate, CertifiedBlock, Claim, Contribution, Effects,
     Envelope, Message, Position, Proposal, Recipient, Round, SignedStatement, State, Statement,
-    Subject,
+    Subject, VoterSignature,
 };
 use coreguard_protocol::{Hash, Public, ValIndex};
 
@@ -406,4 +406,75 @@ fn certificate_of_an_earlier_forger_is_checked_again_after_a_timeout() {
         assert_eq!(script.node.replica.get_round(), expected_round);
         script.advance_time(Duration::from_secs(10));
     }
+}
+
+/// Voters change the round as soon as they have a head whose next leader is down.
+#[test]
+fn round_changes_that_overtake_the_head_are_counted() {
+    let mut script = Script::new();
+    let next = finalize_block(script.blocks[0].clone(), QUORUM);
+    script.head.commit(&script.head.apply_block(&next.block).unwrap());
+    let Certificate { ballot, signatures } =
+        script.create_certificate(1, Subject::RoundChange(OWN_INDEX));
+    for (index, signature) in signatures.individual {
+        script.send_message(index, Message::Vote(ballot, VoterSignature::Ed25519(signature)));
+    }
+    script.node.replica.import_block(next).unwrap();
+    script.advance_time(Duration::ZERO);
+    assert_eq!(script.node.replica.get_round(), 1);
+}
+
+#[test]
+fn only_round_one_without_a_lock_does_not_wait_for_silent_voters() {
+    for (round, has_lock, expected) in [(1, false, true), (1, true, false), (2, false, false)] {
+        let mut script = Script::new();
+        script
+            .send_certificate(0, script.create_certificate(round, Subject::RoundChange(OWN_INDEX)));
+        let mut messages = Vec::new();
+        for index in 0..QUORUM - 1 {
+            let lock = has_lock.then(|| script.create_prevotes(0, 0));
+            let contribution = script.create_contribution(index, round, lock);
+            messages =
+                script.send_message(index, Message::Contribution(contribution.into())).messages;
+        }
+        messages.extend(script.advance_time(Duration::from_millis(300)).messages);
+        let has_proceeded = messages.iter().any(|(_, envelope)| {
+            matches!(envelope.message, Message::Proposal(_) | Message::GetBlock(_))
+        });
+        assert_eq!(has_proceeded, expected, "round {round}, has_lock {has_lock}");
+    }
+}
+
+/// Voter zero lacks the shard, or claims it with an invalid signature, so the slow voter decides.
+#[test]
+fn leader_waits_longer_for_a_deciding_statement_with_each_listing() {
+    let is_waiting = |listing_count, first_claim, delay_ms| {
+        let (mut script, entry) = (Script::new(), create_entry(0, 100, 0));
+        script.node.store_shard(entry);
+        for _ in 0..listing_count {
+            let body = Body { entries: vec![entry], ..Body::default() };
+            let block = finalize_block(create_block(&script.head, HEAD_TIME_MS, body), QUORUM);
+            script.node.replica.import_block(block).unwrap();
+            script.head = script.node.read_state(State::clone);
+        }
+        script.send_certificate(0, script.create_certificate(1, Subject::RoundChange(OWN_INDEX)));
+        for index in 0..QUORUM - 1 {
+            let mut contribution = script.create_contribution(index, 1, None);
+            let claims = [if index == 0 { first_claim } else { Claim::Held }].into_iter().collect();
+            let statement = Statement { claims, ..contribution.statement.statement };
+            let secret = &script.fixture.secrets[usize::from(index.max(1))];
+            contribution.statement =
+                SignedStatement::new(statement, &script.head.hash(), secret, false);
+            script.send_message(index, Message::Contribution(contribution.into()));
+        }
+        let has_waited =
+            find_proposal(script.advance_time(Duration::from_millis(delay_ms))).is_none();
+        has_waited && find_proposal(script.advance_time(Duration::from_secs(1))).is_some()
+    };
+    assert!(!is_waiting(1, Claim::Unknown, 600));
+    assert!(is_waiting(2, Claim::Unknown, 600));
+    assert!(!is_waiting(2, Claim::Unknown, 1_200));
+    assert!(is_waiting(3, Claim::Unknown, 1_200));
+    assert!(is_waiting(5, Claim::Held, 2_000));
+    assert!(!is_waiting(5, Claim::Unknown, 2_400));
 }

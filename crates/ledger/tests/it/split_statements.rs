@@ -18,15 +18,31 @@ use crate::{
 const QUORUM: ValIndex = 683;
 const FLOODED_CORE_COUNT: u16 = 8;
 const LATE_CORES: Range<u16> = 200..260;
+/// Exactly a quorum holds its reports.
+const BARE_QUORUM_CORE: u16 = 300;
 
 /// Makes `node` lead a round, and finalizes its proposal. Each report of a flooded core has reached a
-/// random quarter of the voters, each one of `LATE_CORES` 95%, and each other one all. The first
+/// random quarter of the voters, each one of `LATE_CORES` 95%, and most others all. The first
 /// `silent_count` voters do not sign a common statement.
 fn lead_round(
     fixture: &Fixture,
     node: &mut Node,
     rng: &mut ChaCha8Rng,
     silent_count: usize,
+) -> Block {
+    lead_round_with(fixture, node, silent_count, |index, entry| match entry.core {
+        ..FLOODED_CORE_COUNT => rng.random_bool(0.25),
+        BARE_QUORUM_CORE => index <= QUORUM.into(),
+        core => !LATE_CORES.contains(&core) || rng.random_bool(0.95),
+    })
+}
+
+/// As [`lead_round`]. `is_held` gets a voter's index and a listed entry.
+fn lead_round_with(
+    fixture: &Fixture,
+    node: &mut Node,
+    silent_count: usize,
+    mut is_held: impl FnMut(usize, &Entry) -> bool,
 ) -> Block {
     let head = node.read_state(State::clone);
     let send_message = |node: &mut Node, index: usize, message| {
@@ -37,13 +53,8 @@ fn lead_round(
     send_message(node, 1, Message::Certificate(certify_ballot(ballot, QUORUM).into()));
     let mut statements = Vec::new();
     for (index, secret) in fixture.secrets.iter().enumerate().skip(1) {
-        let draw_claim = |entry: &Entry| {
-            let is_held = match entry.core {
-                ..FLOODED_CORE_COUNT => rng.random_bool(0.25),
-                core => !LATE_CORES.contains(&core) || rng.random_bool(0.95),
-            };
-            if is_held { Claim::Held } else { Claim::Denied }
-        };
+        let draw_claim =
+            |entry: &Entry| if is_held(index, entry) { Claim::Held } else { Claim::Denied };
         let statement = Statement {
             claims: head.get_listed_entries().iter().map(draw_claim).collect(),
             lagging_cores: (0..head.parameters().core_count()).map(|_| false).collect(),
@@ -169,4 +180,47 @@ fn late_shards_of_many_cores_delay_only_their_own_entries_and_by_one_block() {
     assert_eq!(count_certified(&node, 100..200), 100);
     lead_round(&fixture, &mut node, rng, 2);
     assert_eq!(count_certified(&node, LATE_CORES), LATE_CORES.len());
+}
+
+/// That is the state of the last packages before a third of the validators return or lose their disks.
+#[test]
+fn entry_with_a_bare_quorum_of_holders_is_certified_although_statements_differ() {
+    let (fixture, rng) = (Fixture::new(1_023, 1 << 20), &mut ChaCha8Rng::seed_from_u64(0));
+    let entry = create_entry(BARE_QUORUM_CORE, 200, 0);
+    let mut node = create_listing_leader(&fixture, 1, [].into_iter());
+    node.store_shard(entry);
+    for number in 0..10 {
+        for late_number in 64 * number..64 * (number + 1) {
+            node.store_shard(create_entry(LATE_CORES.start, 200, late_number));
+        }
+        lead_round(&fixture, &mut node, rng, 2);
+        if node.read_state(|state| state.get_status(&entry)) == Status::Certified {
+            return;
+        }
+    }
+    panic!("the entry is still pending");
+}
+
+/// A quarter of the voters have just returned, and one report in a hundred needs their statements.
+#[test]
+fn few_reports_with_scattered_holders_do_not_inflate_the_proposal() {
+    let (fixture, rng) = (Fixture::new(1_023, 1 << 20), &mut ChaCha8Rng::seed_from_u64(0));
+    let entries = (0..1_360).map(|number| create_entry((number / 4) as u16, 200, number));
+    let mut node = create_listing_leader(&fixture, 1, entries.clone());
+    let block = lead_round_with(&fixture, &mut node, 2, |index, entry| {
+        let is_scattered = entry.core % 25 == 0 && entry.report_hash[0] % 4 == 0;
+        rng.random_bool(if is_scattered {
+            0.72
+        } else if index < 760 {
+            0.999
+        } else {
+            0.9
+        })
+    });
+    let statements_len = block.body.statements.encoded_size();
+    let is_certified =
+        |entry: &Entry| node.read_state(|state| state.get_status(entry)) == Status::Certified;
+    let certified_count = entries.filter(is_certified).count();
+    assert!(statements_len < 100_000, "the statements have {statements_len} bytes");
+    assert!(certified_count > 1_300, "{certified_count} entries are certified");
 }

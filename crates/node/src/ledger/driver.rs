@@ -13,7 +13,7 @@ use coreguard_ledger::{
     Message, Recipient, Record, Replica, Request, State, Update, VoterLock, VoterSecret,
 };
 use coreguard_network::PeerDetails;
-use coreguard_protocol::{ChainView, Public, Validator, codec};
+use coreguard_protocol::{ChainView, PeerId, Public, Validator, codec};
 use coreguard_runtime::{Pool, run_blocking, run_durable_write};
 use coreguard_store::UnreadableBlocks;
 use futures::FutureExt;
@@ -39,6 +39,8 @@ pub enum Command {
     Deliver(Public, Bytes, Box<dyn Send>),
     Import(Update, oneshot::Sender<Result<(), BlockError>>),
     CreateSnapshot(oneshot::Sender<Option<Update>>),
+    /// It is answered once the effects of all earlier steps are published.
+    Barrier(oneshot::Sender<()>),
     GetLock(oneshot::Sender<VoterLock>),
     PrepareAuthorityUpdate(Vec<Arc<CertifiedBlock>>, oneshot::Sender<Option<AuthorityUpdate>>),
     /// Something that the replica reads has changed.
@@ -170,7 +172,8 @@ impl Driver {
         }
     }
 
-    fn publish_effects(&self, Effects { mut messages, sync_peers, blocks, .. }: Effects) {
+    fn publish_effects(&self, effects: Effects) {
+        let Effects { mut messages, sync_peers, probed_peers, blocks, .. } = effects;
         let ledger = &self.ledger;
         ledger.round.store(self.replica.get_round(), Ordering::Relaxed);
         if ledger.has_unpublished_head()
@@ -219,6 +222,9 @@ impl Driver {
             recent_blocks.push_back(block.block);
         }
         self.send_messages(messages);
+        for key in probed_peers {
+            ledger.handles.peers.endpoint.ping_if_silent(&PeerId(key));
+        }
     }
 
     fn send_messages(&self, messages: Vec<(Recipient, Envelope)>) {
@@ -239,6 +245,7 @@ impl Driver {
             }
             Command::Import(update, reply) => _ = reply.send(self.import_update(update)),
             Command::CreateSnapshot(reply) => _ = reply.send(self.replica.create_state_update()),
+            Command::Barrier(reply) => _ = reply.send(()),
             Command::GetLock(_) if !self.ledger.restoration.initialized() => {}
             Command::GetLock(reply) => _ = reply.send(self.replica.get_lock()),
             Command::PrepareAuthorityUpdate(blocks, reply) => {

@@ -263,3 +263,11 @@ impl Ledger {
         })
     }
 }
+
+#[cfg(feature = "fault-injection")]
+impl crate::Node {
+    /// Makes this validator list and claim `entry` as if it had its shard, as a faulty one can.
+    pub fn invent_ledger_entry(&self, entry: coreguard_ledger::Entry) {
+        self.server.ledger.get_view().holdings.lock().add_entry(entry, Default::default());
+    }
+}

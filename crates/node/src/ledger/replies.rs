@@ -22,16 +22,22 @@ impl Ledger {
         position: Position,
         hash: Hash,
     ) -> Result<Bytes, Reason> {
-        let _permit = self.large_replies.acquire().await;
-        let blocks = {
+        let list_blocks = || {
             let recent_blocks = self.recent_blocks.lock();
             let later =
                 recent_blocks.iter().skip_while(|block| block.block.header.parent_hash != hash);
             Vec::from_iter(later.cloned())
         };
+        let is_behind = position < self.get_position();
+        // The state has a new head before the log has it, and `recent_blocks` only afterwards.
+        if is_behind && list_blocks().is_empty() {
+            self.run_command(Command::Barrier).await?;
+        }
+        let _permit = self.large_replies.acquire().await;
+        let blocks = list_blocks();
         let key = match (blocks.last(), self.read_state(State::hash)) {
             (Some(last), _) => (last.block.header.compute_hash(), Some(hash)),
-            (None, Some(head_hash)) if position < self.get_position() => (head_hash, None),
+            (None, Some(head_hash)) if is_behind => (head_hash, None),
             _ => return Ok(codec::encode(&Update::Blocks(blocks))),
         };
         if let Some(reply) = self.updates.lock().get(&key) {

@@ -6,7 +6,7 @@ use std::{collections::BTreeSet, slice, sync::Arc, time::Duration};
 
 use coreguard_client::{Cursor, Error, Follower, SubmitOptions, Verdict};
 use coreguard_coding::hash_many;
-use coreguard_ledger::{Entry, EventKind, Message, ReadAnswer, ReadReply, Request};
+use coreguard_ledger::{Entry, EventKind, ReadAnswer, ReadReply};
 use coreguard_protocol::{
     ChainView, Slot, WorkPackageHash, codec,
     hex::to_hex,
@@ -394,25 +394,36 @@ fn lying_bootstrap_peers_do_not_withhold_a_late_decision() {
     });
 }
 
+/// Half of the validators claim `entry`, so the others can neither certify nor drop it.
+fn invent_pending_entry(cluster: &Cluster, entry: Entry) {
+    for host in &cluster.hosts[..3] {
+        host.node.as_ref().unwrap().invent_ledger_entry(entry);
+    }
+}
+
+#[test]
+fn invented_entries_do_not_stall_a_follower() {
+    run_with(create_config(1_000), async |cluster| {
+        let (mut follower, anchor_slot) = (start_follower(cluster), cluster.get_slot());
+        for number in 0..4_000_u32 {
+            let mut report_hash = [0; 32];
+            report_hash[..4].copy_from_slice(&number.to_le_bytes());
+            invent_pending_entry(cluster, Entry { anchor_slot, report_hash, ..Entry::default() });
+        }
+        cluster.wait_slots(24).await;
+        assert!(cluster.observer.get_ledger_state().header().closed_end > anchor_slot);
+        let package = certify_small(cluster, 0).await;
+        assert_eq!(collect_hashes(cluster, &mut follower, 2).await, [package.hash()]);
+    });
+}
+
 #[test]
 fn invented_entry_does_not_list_the_package_of_another_core() {
     run_with(create_config(1_000), async |cluster| {
         let (package, client) = (prepare_small(cluster, 1), cluster.create_client());
         let invented =
             Entry { core: 0, ..Entry::from(certify(cluster, &package).await.guarantee()) };
-        // No block then lists the entry again between its slot's settlement and its closure.
-        cluster
-            .wait_for_slot(cluster.parameters().get_settled_slot(invented.anchor_slot) - 11)
-            .await;
-        cluster.get_host(0).behavior.lock().rewrite = Some(Box::new(move |_, message| {
-            let Ok(Request::Deliver(mut envelope)) = codec::decode(&message) else {
-                return Some(message);
-            };
-            if let Message::Contribution(contribution) = &mut envelope.message {
-                contribution.entries.push(invented);
-            }
-            Some(codec::encode(&Request::Deliver(envelope)))
-        }));
+        invent_pending_entry(cluster, invented);
         let slots = invented.anchor_slot..invented.anchor_slot + 1;
         let fetch_events = async || client.fetch_slot_events(&[0], slots.clone()).await.unwrap();
         while fetch_events().await[0].closed_end < slots.end {

@@ -1,15 +1,19 @@
-//! The time that blocks of the ledger take with a leader that is starved or silent, or with loss.
+//! The time that blocks of the ledger take with a leader that is dead, starved or silent, or with loss.
 
 use std::time::Duration;
 
-use coreguard_ledger::Height;
+use coreguard_client::SubmitOptions;
+use coreguard_ledger::{Height, Position, Request, Update};
 use coreguard_network::simulation::Link;
+use coreguard_protocol::{codec, messages::kind};
 use coreguard_simulation::{Cluster, ClusterConfig, use_mean_job_latency};
 use tokio::time::{Instant, sleep};
 
 use crate::{ledger::set_ledger_muted, support::*};
 
 const BLOCK_COUNT: usize = 40;
+/// The round trips between the regions of `target-cadence`.
+const RTT_MS: [[u64; 3]; 3] = [[15, 85, 180], [85, 30, 130], [180, 130, 50]];
 
 fn get_height(cluster: &Cluster) -> Height {
     cluster.observer.get_ledger_state().header().height
@@ -89,4 +93,97 @@ fn lost_calls_cost_a_bare_quorum_no_round() {
         cluster.kill(0..3);
     });
     assert!(intervals[BLOCK_COUNT * 9 / 10] < Duration::from_millis(2_000), "{intervals:?}");
+}
+
+/// Returns the time from each submission to its certification, in ascending order. The validators are
+/// in three regions, and `down_count` of them have crashed two slots before the first submission.
+fn measure_finality(validator_count: u16, down_count: u16, package_count: u32) -> Vec<Duration> {
+    let defaults = ClusterConfig::new(1, validator_count);
+    let mut config = ClusterConfig { block_ms: Some(1_000), uses_bls_keys: true, ..defaults };
+    config.link.delay = Duration::ZERO;
+    config.packages_per_slot = 48;
+    let mut times = Vec::new();
+    run_with(config, async |cluster| {
+        use_mean_job_latency();
+        let get_region = |host: u16| [0, 0, 0, 0, 0, 1, 1, 1, 2, 2][usize::from(host % 10)];
+        for (from, to) in
+            cluster.list_hosts().flat_map(|from| cluster.list_hosts().map(move |to| (from, to)))
+        {
+            let rtt = Duration::from_millis(RTT_MS[get_region(from)][get_region(to)]);
+            cluster.network.set_path_delay(from, to, rtt / 2);
+        }
+        cluster.wait_slots(2).await;
+        cluster.kill(0..down_count);
+        cluster.wait_slots(2).await;
+        let (client, start) = (cluster.create_client(), Instant::now());
+        let (mut pending, mut submitted_count) = (Vec::new(), 0);
+        while submitted_count < package_count || !pending.is_empty() {
+            // The period shares no factor with the block interval.
+            if submitted_count < package_count
+                && start.elapsed() >= Duration::from_millis(370) * submitted_count
+            {
+                let is_whole = |&core: &u16| {
+                    cluster.get_guarantors(core).iter().all(|&host| host >= down_count)
+                };
+                let core = (0..cluster.parameters().core_count()).find(is_whole).unwrap();
+                let (package, client) = (prepare_small(cluster, core), client.clone());
+                pending.push((package.clone(), Instant::now()));
+                tokio::spawn(async move {
+                    client.submit(&package.signed, SubmitOptions::default()).await
+                });
+                submitted_count += 1;
+            }
+            sleep(Duration::from_millis(10)).await;
+            let certified =
+                pending.extract_if(.., |(package, _)| cluster.observer.is_certified(package));
+            times.extend(certified.map(|(_, time)| time.elapsed()));
+            assert!(pending.iter().all(|(_, time)| time.elapsed() < Duration::from_secs(30)));
+        }
+    });
+    times.sort();
+    let [median, p90, p99] = [50, 90, 99].map(|percent| times[times.len() * percent / 100]);
+    println!("{down_count} of {validator_count} down: median {median:?}, p90 {p90:?}, p99 {p99:?}");
+    times
+}
+
+/// Two intervals, the listing delay and the rounds of one block take 3.1 s.
+#[test]
+fn dead_leaders_do_not_delay_finality() {
+    let times = measure_finality(30, 9, 80);
+    assert!(times[times.len() - 1] < Duration::from_millis(3_500), "{times:?}");
+}
+
+#[test]
+#[ignore = "a benchmark that takes minutes"]
+fn print_finality_with_dead_validators() {
+    std::thread::scope(|scope| {
+        for down_count in [0, 21, 34] {
+            scope.spawn(move || measure_finality(105, down_count, 200));
+        }
+    });
+}
+
+#[test]
+fn validator_that_is_one_block_behind_gets_no_snapshot() {
+    run_with(
+        ClusterConfig { block_ms: Some(1_000), ..ClusterConfig::new(1, 9) },
+        async |cluster| {
+            let endpoint = cluster.impersonate(0);
+            cluster.set_sync_delay(1, Duration::from_millis(100));
+            let head = cluster.get_host(1).get_status().unwrap().ledger.head.unwrap();
+            let (mut position, mut hash): (Position, _) =
+                (head.get_position(), head.compute_hash());
+            while position.height < head.height + 10 {
+                let request = codec::encode(&Request::GetUpdate(position, hash));
+                let reply = exchange(&endpoint, 1, kind::LEDGER, &[&request]).await.unwrap();
+                let Update::Blocks(blocks) = codec::decode(&reply[0]).unwrap() else {
+                    panic!("the reply for height {} is a snapshot", position.height);
+                };
+                if let Some(last) = blocks.last() {
+                    (position, hash) =
+                        (last.block.header.get_position(), last.block.header.compute_hash());
+                }
+            }
+        },
+    );
 }
