@@ -1,17 +1,13 @@
-# Python's `download_file` and `submit_file` overwrite a key file, which the CLI refuses
+# Python's `download_file` and `submit_file` overwrote a key file, which the CLI refuses
 
-**Open.** An independent tester of the clients found it, with `test_python_download_overwrites_key.py`.
+An independent tester of the clients found it, with `test_python_download_overwrites_key.py`.
 
-**Class:** loss of a secret key after a wrong argument; minor. **Promise:** CLIENT-1 (Rust, Python and the CLI behave alike) with CLIENT-9 (key and network files are never overwritten). docs/cli.md states the latter only for commands.
+**Showed.** If the output `path` of `download_file` or the `receipt_path` of `submit_file` named `builder-0.key`, the call succeeded and the key was lost. The same held for `network.json`, and for Rust's `Client::download_file` and `FileReceipt::save`.
 
-**Trigger:** The output `path` of `download_file`, or the `receipt_path` of `submit_file`, names `builder-0.key`.
+**Cause.** Only `crates/cli/src/output.rs` recognized those files.
 
-**Expected:** `ValueError`, as for an output path that names the call's own input, and an intact key.
+**Fix.** That code moved to `AtomicFile::create` in `crates/client/src/files.rs`, through which both libraries write. `check_writable` calls it, so the CLI and Python refuse before any work. Python raises `FileExistsError`.
 
-**Got:** The call succeeds, and the key is replaced by the file or the receipt.
+**Test.** `test_small_file_has_a_plain_receipt_and_bad_arguments_lose_nothing` in `python/tests/test_files.py` fails with the earlier extension. The reproduction and its control pass.
 
-**Runs:** 3 of 3 for each method; the control (the same path through the CLI) passed.
-
-**Cause:** `check_output` in `crates/python/src/file.rs` lacks `identify_protected_file`, which only `crates/cli/src/output.rs` has.
-
-**Elsewhere:** By reading, `network.json`, and Rust's `Client::download_file` and `FileReceipt::save`.
+**Cost.** A library call now also refuses an existing output that it cannot read, as the CLI does. Rust's `save` refuses only after the upload, whose journal then still has every part.

@@ -70,3 +70,12 @@ async def test_small_file_has_a_plain_receipt_and_bad_arguments_lose_nothing(
             await client.download_file(receipt_path, path, offset=offset)
     assert sorted(tmp_path.iterdir()) == [path, receipt_path]
     verify_receipt(devnet.network, receipt_path.read_bytes()).report.verify_file(path.read_bytes())
+
+    output_path = tmp_path / "output"
+    for original_path, kind in [(devnet.key_path, "key"), (devnet.network_path, "network")]:
+        output_path.write_bytes(contents := original_path.read_bytes())
+        with pytest.raises(FileExistsError, match=f"it is a {kind} file"):
+            await client.submit_file(devnet.key, path, output_path)
+        with pytest.raises(FileExistsError, match=f"it is a {kind} file"):
+            await client.download_file(receipt_path, output_path)
+        assert output_path.read_bytes() == contents

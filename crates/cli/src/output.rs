@@ -3,7 +3,7 @@
 use std::{
     fmt::{self, Display},
     fs::{File, Metadata},
-    io::{self, ErrorKind, Read, Write},
+    io::{self, Write},
     os::{fd::AsFd, unix::fs::MetadataExt},
     path::Path,
     sync::atomic::{AtomicBool, Ordering},
@@ -12,14 +12,12 @@ use std::{
 
 use anyhow::{Context, Result, bail};
 use coreguard_client::{FileProgress, files};
-use coreguard_protocol::{Network, Seed, codec::Encode, hex::to_hex};
-use coreguard_runtime::{format_unreadable_path, read_limited_text};
+use coreguard_protocol::{codec::Encode, hex::to_hex};
+use coreguard_runtime::format_unreadable_path;
 use rustix::fs::{Stat, fstat, stat};
 use serde_json::Value;
 
 use crate::inputs::STANDARD_STREAM;
-
-const SNIFFED_LEN: u64 = 4_096;
 
 /// Set once an output file was written to standard output. The report then goes to standard error.
 static IS_STDOUT_TAKEN: AtomicBool = AtomicBool::new(false);
@@ -130,17 +128,7 @@ pub fn check_output(path: &Path, inputs: &[&Path]) -> Result<()> {
     if is_stream(path) {
         return Ok(());
     }
-    files::check_writable(path).with_context(|| format!("cannot write {}", path.display()))?;
-    let kind = identify_protected_file(path).with_context(|| {
-        format!("cannot write {}: it is unreadable, so it may be a key file", path.display())
-    })?;
-    if let Some(kind) = kind {
-        bail!(
-            "cannot write {}: it is a {kind}, which is never overwritten; choose another path",
-            path.display()
-        );
-    }
-    Ok(())
+    files::check_writable(path).with_context(|| format!("cannot write {}", path.display()))
 }
 
 /// Returns the device and inode of a regular file at `path`, or behind `stream` if `path` is `-`.
@@ -150,27 +138,6 @@ fn identify_regular_file(path: &Path, stream: impl AsFd) -> Option<(u64, u64)> {
         false => path.metadata(),
     };
     metadata.ok().filter(Metadata::is_file).map(|metadata| (metadata.dev(), metadata.ino()))
-}
-
-fn identify_protected_file(path: &Path) -> io::Result<Option<&'static str>> {
-    let mut file = match File::open(path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
-        file => file?,
-    };
-    // Both kinds are text, so the start of an earlier output usually spares reading its megabytes.
-    let mut start = Vec::new();
-    (&mut file).take(SNIFFED_LEN).read_to_end(&mut start)?;
-    if str::from_utf8(&start).is_err_and(|error| error.error_len().is_some()) {
-        return Ok(None);
-    }
-    match read_limited_text(start.chain(file)) {
-        Ok(text) if text.parse::<Seed>().is_ok() => Ok(Some("key file")),
-        Ok(text) => Ok(Network::from_json(&text).is_ok().then_some("network file")),
-        Err(error) if matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::FileTooLarge) => {
-            Ok(None)
-        }
-        Err(error) => Err(error),
-    }
 }
 
 /// Returns whether `path` names an open descriptor, whose file must be appended to and not replaced.

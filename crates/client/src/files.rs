@@ -2,21 +2,24 @@
 
 use std::{
     fs::{File, Permissions},
-    io::{self, Write},
+    io::{self, ErrorKind, Read, Write},
     os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
 };
 
+use coreguard_protocol::{Network, Seed};
+use coreguard_runtime::read_limited_text;
 use tempfile::NamedTempFile;
 
 /// The mode of a file that anyone may read, before the umask.
 pub const PUBLIC_MODE: u32 = 0o666;
 /// The mode of a key file.
 pub const SECRET_MODE: u32 = 0o600;
+const SNIFFED_LEN: u64 = 4_096;
 
-/// Checks that [`replace_file`] could write `path`, and leaves nothing behind.
+/// Checks that [`AtomicFile`] could write `path`, and leaves nothing behind.
 pub fn check_writable(path: &Path) -> io::Result<()> {
-    create_temporary_file(&resolve_target(path)?, PUBLIC_MODE).map(drop)
+    AtomicFile::create(path).map(drop)
 }
 
 /// Writes `contents` to `path`, atomically replacing any regular file there.
@@ -34,10 +37,12 @@ pub struct AtomicFile {
 }
 
 impl AtomicFile {
-    /// Creates an empty temporary file beside `path`.
+    /// Creates an empty temporary file beside `path`. It fails with [`ErrorKind::AlreadyExists`] if
+    /// `path` is a key file or a network file.
     pub fn create(path: &Path) -> io::Result<Self> {
         let path = resolve_target(path)?;
-        Ok(Self { temporary_file: create_temporary_file(&path, PUBLIC_MODE)?, path })
+        let temporary_file = create_temporary_file(&path, PUBLIC_MODE)?;
+        check_unprotected(&path).map(|()| Self { temporary_file, path })
     }
 
     /// Returns a handle that appends to the temporary file.
@@ -74,13 +79,44 @@ pub fn resolve_target(path: &Path) -> io::Result<PathBuf> {
     match path.metadata() {
         Ok(metadata) if metadata.is_file() => path.canonicalize(),
         // A cycle of links is another error, so the recursion ends.
-        Err(error) if error.kind() == io::ErrorKind::NotFound && path.is_symlink() => {
+        Err(error) if error.kind() == ErrorKind::NotFound && path.is_symlink() => {
             resolve_target(&get_directory(&path).join(path.read_link()?))
         }
         Err(error) if !path.as_os_str().as_encoded_bytes().ends_with(b"/") => {
-            if error.kind() == io::ErrorKind::NotFound { Ok(path) } else { Err(error) }
+            if error.kind() == ErrorKind::NotFound { Ok(path) } else { Err(error) }
         }
-        _ => Err(io::Error::new(io::ErrorKind::InvalidInput, "the path is not a regular file")),
+        _ => Err(io::Error::new(ErrorKind::InvalidInput, "the path is not a regular file")),
+    }
+}
+
+fn check_unprotected(path: &Path) -> io::Result<()> {
+    let kind = identify_protected_file(path).map_err(|error| {
+        io::Error::new(error.kind(), format!("it is unreadable, so it may be a key file: {error}"))
+    })?;
+    kind.map_or(Ok(()), |kind| {
+        let message = format!("it is a {kind}, which is never overwritten; choose another path");
+        Err(io::Error::new(ErrorKind::AlreadyExists, message))
+    })
+}
+
+fn identify_protected_file(path: &Path) -> io::Result<Option<&'static str>> {
+    let mut file = match File::open(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+        file => file?,
+    };
+    // Both kinds are text, so the start of an earlier output usually spares reading its megabytes.
+    let mut start = Vec::new();
+    (&mut file).take(SNIFFED_LEN).read_to_end(&mut start)?;
+    if str::from_utf8(&start).is_err_and(|error| error.error_len().is_some()) {
+        return Ok(None);
+    }
+    match read_limited_text(start.chain(file)) {
+        Ok(text) if text.parse::<Seed>().is_ok() => Ok(Some("key file")),
+        Ok(text) => Ok(Network::from_json(&text).is_ok().then_some("network file")),
+        Err(error) if matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::FileTooLarge) => {
+            Ok(None)
+        }
+        Err(error) => Err(error),
     }
 }
 
@@ -95,7 +131,7 @@ fn create_temporary_file(path: &Path, mode: u32) -> io::Result<NamedTempFile> {
         .tempfile_in(get_directory(path))
         // The original error names the temporary file, which would confuse the caller's message.
         .map_err(|error| match error.kind() {
-            kind @ io::ErrorKind::NotFound => io::Error::new(kind, "its directory does not exist"),
+            kind @ ErrorKind::NotFound => io::Error::new(kind, "its directory does not exist"),
             kind => kind.into(),
         })
 }

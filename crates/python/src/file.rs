@@ -93,7 +93,7 @@ pub fn verify_file_receipt(
     })
 }
 
-/// Fails unless `path` can be written, and is none of `other_paths`.
+/// Fails unless `path` can be written, and is not a key file, a network file or one of `other_paths`.
 fn check_output(path: &Path, other_paths: &[&Path]) -> Result<()> {
     let to_error = |source: io::Error| FileError::Io { path: path.into(), source };
     files::check_writable(path).map_err(to_error)?;

@@ -145,6 +145,7 @@ class Client:
         After a crash or an error, the same call publishes only the parts that `journal_path`, by
         default `RECEIPT_PATH.journal`, lacks. A part may be certified twice. Raises as
         `submit_package` does, and `ValueError` if `key` is not authorized or the file is modified.
+        Raises `FileExistsError` if an output path names a key file or a network file.
         """
         journal_path = Path(journal_path or f"{receipt_path}.journal")
         paths = Path(path).absolute(), Path(receipt_path).absolute(), journal_path.absolute()
@@ -164,7 +165,8 @@ class Client:
         """Writes the verified file of a receipt, or `length` bytes from `offset`, to `path`.
 
         Returns the number of bytes. `path` appears complete or not at all. Raises `ValueError` if
-        the range is not within the file, `InvalidDataError` or `UnavailableError`.
+        the range is not within the file, `FileExistsError` if `path` is a key file or a network
+        file, `InvalidDataError` or `UnavailableError`.
         """
         if offset < 0 or (length or 0) < 0:
             raise ValueError(f"offset is {offset} and length is {length}; neither may be negative")
