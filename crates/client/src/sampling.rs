@@ -36,15 +36,14 @@ impl Client {
         sample_count: u32,
     ) -> Result<Vec<(VerifiedGuarantee, usize)>, Error> {
         let epoch = &self.fetch_latest_epoch().await?;
-        if sample_count > 0 {
-            self.sync_retention().await;
+        if sample_count == 0 {
+            return Ok(Vec::new());
         }
-        let Range { start: oldest_slot, end: slot } = self.get_sampling_scope(epoch).anchor_slots;
+        self.sync_retention().await;
+        let scope = self.get_sampling_scope(epoch);
+        let Range { start: oldest_slot, end: slot } = scope.anchor_slots;
         let tried_positions = &Mutex::new(BTreeSet::new());
-        let take_sample = async |sample_index: u32| {
-            let offset =
-                u64::from(slot - oldest_slot) * u64::from(sample_index) / u64::from(sample_count);
-            let first_slot = oldest_slot + offset as Slot;
+        let take_sample = async |first_slot: Slot| {
             let request = ListRequest { first_slot, end_slot: slot, core: None, after: None };
             let (lister, page) =
                 self.fetch_any_page(epoch, self.shuffle_validators(), request).await?;
@@ -57,7 +56,16 @@ impl Client {
             }
             None
         };
-        Ok(join_all((0..sample_count).map(&take_sample)).await.into_iter().flatten().collect())
+        let first_slots = (0..u64::from(sample_count)).map(|sample_index| {
+            let offset = u64::from(slot - oldest_slot) * sample_index / u64::from(sample_count);
+            oldest_slot + offset as Slot
+        });
+        let mut samples =
+            Vec::from_iter(join_all(first_slots.map(&take_sample)).await.into_iter().flatten());
+        if samples.is_empty() && !scope.has_head && oldest_slot > 0 {
+            samples.extend(take_sample(0).await);
+        }
+        Ok(samples)
     }
 
     /// As [`Self::sample_holder_counts`], for the package with the fewest holders in the slots in

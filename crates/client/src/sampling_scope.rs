@@ -14,6 +14,8 @@ pub struct SamplingScope<'a> {
     parameters: &'a Parameters,
     /// From the oldest anchor slot that no validator has deleted, to the current slot.
     pub(crate) anchor_slots: Range<Slot>,
+    /// Without a head, earlier slots may be retained too: nothing expires before the ledger's first block.
+    pub(crate) has_head: bool,
 }
 
 impl<'a> SamplingScope<'a> {
@@ -25,7 +27,8 @@ impl<'a> SamplingScope<'a> {
         now: Duration,
     ) -> Self {
         let latest_slot = parameters.get_slot(now + MAX_CLOCK_SKEW);
-        let first_slot = match head.filter(|head| head.height > 0) {
+        let head = head.filter(|head| head.height > 0);
+        let first_slot = match head {
             None => parameters.get_oldest_retained_anchor(latest_slot),
             Some(head) if head.is_halted(now, epoch.roster().get_block_interval()) => {
                 head.retained_start
@@ -39,7 +42,7 @@ impl<'a> SamplingScope<'a> {
             }
         };
         let slot = parameters.get_slot(now);
-        Self { parameters, anchor_slots: first_slot.min(slot)..slot }
+        Self { parameters, anchor_slots: first_slot.min(slot)..slot, has_head: head.is_some() }
     }
 
     /// Returns the ranges of anchor slots to list: those in which most of `statuses` are incomplete.
@@ -89,8 +92,12 @@ impl<'a> SamplingScope<'a> {
         answer_count: usize,
         decision: impl Future<Output = Option<EventKind>>,
     ) -> bool {
-        if answer_count == 0 || position.anchor_slot < self.anchor_slots.start {
+        if answer_count == 0 {
             return false;
+        }
+        if position.anchor_slot < self.anchor_slots.start {
+            // Release 0.3.0 deletes by its clock, so a denial is no evidence of a lost shard.
+            return !self.has_head && holder_count == answer_count;
         }
         // A recent package may still be on its way to its holders, and those of a pending one are silent.
         holder_count >= self.parameters.quorum().min(answer_count)

@@ -34,7 +34,5 @@ test("a package does not expire during a halt", async (context) => {
   await waitForText(page, "#details", new RegExp(`${package_hash}.*holds its shard`));
   assert.doesNotMatch(await page.innerText("#details"), /Expired|retention ended/);
   await waitForText(page, "#tiles", /a package4 of 6/);
-  await context.test("coreguard status counts its holders", { todo: "a known issue" }, async () => {
-    assert.equal((await devnet.fetchStatus({ sampleCount: 1 }))?.fewest_holders, 4);
-  });
+  assert.equal((await devnet.fetchStatus({ sampleCount: 1 }))?.fewest_holders, 4);
 });

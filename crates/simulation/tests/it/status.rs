@@ -13,7 +13,7 @@ use coreguard_protocol::{
 use coreguard_simulation::{Cluster, ClusterConfig};
 use tokio::time::{sleep, timeout};
 
-use crate::support::*;
+use crate::{ledger_halts::remove_ledger, support::*};
 
 async fn sample_counts(cluster: &mut Cluster) -> Vec<usize> {
     let samples = cluster.create_client().sample_holder_counts(1).await.unwrap();
@@ -118,6 +118,22 @@ fn package_that_a_halt_retains_is_sampled() {
         cluster.wait_for_slot(cluster.parameters().get_expiry_slot(anchor_slot) + 30).await;
         assert_eq!(sample_counts(cluster).await, [4]);
     });
+}
+
+#[test]
+fn package_that_a_halt_before_the_first_block_retains_is_sampled() {
+    for live_count in [6, 4] {
+        let mut config = ClusterConfig::new(1, 6);
+        config.parameters.retention_slots = 40;
+        run_with(config, async |cluster| {
+            remove_ledger(cluster).await;
+            let anchor_slot = certify_small(cluster, 0).await.signed.anchor_slot;
+            cluster.wait_slots(3).await;
+            cluster.kill(live_count..6);
+            cluster.wait_for_slot(cluster.parameters().get_expiry_slot(anchor_slot) + 30).await;
+            assert_eq!(sample_counts(cluster).await, [usize::from(live_count)]);
+        });
+    }
 }
 
 #[test]
