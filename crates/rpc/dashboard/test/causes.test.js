@@ -8,6 +8,9 @@ import { checkLayouts, openPage, searchHash, waitForText } from "./page.js";
 
 /** The signing window then has 8 slots, so a package expires 48 slots after its anchor slot. */
 const SHORT_RETENTION = { slotMs: 1000, rotationSlots: 5, retentionSlots: 40 };
+const SMALL_BUDGET = { slotMs: 6000, packagesPerSlot: 1 };
+/** Two minutes of `SMALL_BUDGET`. The packages are small, so a slow host also exceeds it. */
+const BURST_COUNT = 20;
 
 test("a package that outlasts an outage shows its first admission and each attempt", async (context) => {
   const devnet = await Devnet.start(context, { validatorCount: 12, slotMs: 2000 });
@@ -37,12 +40,12 @@ test("a package that outlasts an outage shows its first admission and each attem
 });
 
 test("a core that refuses packages is overloaded, and its rate limit is named", async (context) => {
-  const devnet = await Devnet.start(context, { slotMs: 6000 });
+  const devnet = await Devnet.start(context, SMALL_BUDGET);
   const [[observer], [guarantor]] = [await devnet.fetchGuarantors(1), await devnet.fetchGuarantors(0)];
   const pages = [];
   for (const index of [observer, guarantor]) pages.push((await openPage(context, devnet.getUrl(index))).page);
   for (const page of pages) await waitForText(page, "#tiles", "Healthy");
-  devnet.startBurst(0, 14, 8_000_000);
+  devnet.startBurst(0, BURST_COUNT);
   await waitUntil(async () => Boolean((await devnet.fetchStatus())?.overloaded_cores[0]?.rate_limited_count));
   for (const page of pages) {
     await waitForText(page, "#health", /Core 0 is overloaded.*refused as RateLimited/);
@@ -52,10 +55,10 @@ test("a core that refuses packages is overloaded, and its rate limit is named", 
 });
 
 test("an overload outlasts its rotation, and shows on a page that opens later", async (context) => {
-  const devnet = await Devnet.start(context, { slotMs: 6000, rotationSlots: 5 });
+  const devnet = await Devnet.start(context, { ...SMALL_BUDGET, rotationSlots: 5 });
   // The refusals must end in their rotation, so that the next guarantors have none.
   await devnet.waitForSlot(0, 5);
-  devnet.startBurst(0, 14, 8_000_000);
+  devnet.startBurst(0, BURST_COUNT);
   const fetchCount = (/** @type {number} */ index) =>
     devnet.fetchMetric(index, 'rate_limited_packages_total{core="0"}');
   await waitUntil(async () => (await Promise.all([0, 1, 2, 3, 4, 5].map(fetchCount))).some(Boolean));

@@ -80,12 +80,13 @@ export class Devnet {
       rotationSlots = ROTATION_SLOTS,
       epochSlots = 2 * ROTATION_SLOTS,
       retentionSlots = 403_200,
+      packagesPerSlot = 48,
     } = {},
   ) {
     const devnet = new Devnet();
     context.after(() => devnet.#removeNetwork());
     const { stderr } = devnet.#spawnCommand(
-      `devnet --dir . --validators ${validatorCount} --slot-ms ${slotMs} --rotation-slots ${rotationSlots} --epoch-slots ${epochSlots} --retention-slots ${retentionSlots} --tickets-per-validator 0`,
+      `devnet --dir . --validators ${validatorCount} --slot-ms ${slotMs} --rotation-slots ${rotationSlots} --epoch-slots ${epochSlots} --retention-slots ${retentionSlots} --packages-per-slot ${packagesPerSlot} --tickets-per-validator 0`,
     );
     let output = "";
     for await (const line of createInterface(stderr)) {
@@ -174,14 +175,11 @@ export class Devnet {
   }
 
   /**
-   * Submits `count` files of `fileLen` bytes at once.
    * @param {number} core
    * @param {number} count
-   * @param {number} fileLen
    */
-  startBurst(core, count, fileLen) {
-    const commands = Array.from({ length: count }, () => this.#prepareSubmission(core, fileLen));
-    for (const command of commands) this.#spawnCommand(command).stderr.resume();
+  startBurst(core, count) {
+    for (let index = 0; index < count; index++) this.startSubmission(core);
   }
 
   stopSubmissions() {

@@ -52,7 +52,9 @@ export async function waitForText(page, selector, text) {
   try {
     await page.locator(selector, { hasText: text }).waitFor();
   } catch (cause) {
-    throw new Error(`${selector} does not match ${text}:\n${await page.innerText("body")}`, { cause });
+    // A report may keep only the start of the message.
+    const [actual, body] = [await page.textContent(selector), await page.innerText("body")];
+    throw new Error(`${selector} does not match ${text}: ${actual}\n${body}`, { cause });
   }
 }
 
