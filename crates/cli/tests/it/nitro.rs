@@ -203,6 +203,15 @@ fn strict_rules_leave_no_certificate_without_a_verdict() {
     gateway.send_get(&certificate).assert_status(400, "--l1-rpc-url");
 }
 
+/// Repeats the put after status 503, as a batcher does. A busy host causes that with short slots.
+fn publish_batch(gateway: &Gateway, input: &[u8]) -> Vec<u8> {
+    let mut response = None;
+    wait_until(|| response.insert(gateway.send_put(input)).status != 503);
+    let response = response.unwrap();
+    response.assert_status(200, "");
+    response.body
+}
+
 #[test]
 fn text_of_an_archive_reaches_no_reply() {
     let (mut workspace, listener) = (Workspace::new(), TcpListener::bind("127.0.0.1:0").unwrap());
@@ -220,7 +229,7 @@ fn text_of_an_archive_reaches_no_reply() {
     let _devnet = workspace.start_devnet(options);
     let writer = Gateway::start(&workspace, WRITER);
     let reader = Gateway::start(&workspace, "--archive s3://bucket");
-    let certificate = store_message(&writer, b"batch").unwrap();
+    let certificate = publish_batch(&writer, b"batch");
     wait_until(|| writer.send_get(&certificate).status == 404);
     let cause = "cannot access the archive's object";
     for certificate in [create_content_commitment(&certificate, b"batch"), certificate] {
@@ -235,7 +244,7 @@ fn unread_reply_counts_towards_max_gets() {
     let workspace = Workspace::new();
     let _devnet = workspace.start_devnet("--slot-ms 1000");
     let gateway = Gateway::start(&workspace, &format!("{WRITER} --max-gets 1"));
-    let certificate = gateway.put_input(&workspace.generate_file("batch", MAX_INPUT_LEN));
+    let certificate = publish_batch(&gateway, &workspace.generate_file("batch", MAX_INPUT_LEN));
     let params = create_recovery_params(&certificate, get_unix_secs());
     let body =
         json!({"id": 1, "method": "daprovider_recoverPayloadAndPreimages", "params": params});

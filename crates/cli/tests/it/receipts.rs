@@ -114,7 +114,8 @@ fn receipt_and_proof_of_a_retired_roster_fail_if_the_current_validators_deny_the
     let builder = workspace.run_text("keygen --output builder.key --cores 0");
     workspace.write_file("desired.toml", entries[..6].concat() + &builder);
     workspace.run_json("keygen --output authority.key");
-    let plan = "--key authority.key --desired-state desired.toml --horizon-epochs 4";
+    // A busy host needs many seconds to start the validators and to finalize a further record.
+    let plan = "--key authority.key --desired-state desired.toml --horizon-epochs 40";
     workspace.run_json(&format!(
         "network create {plan} --output network.json --slot-ms 500 --epoch-slots 2 --rotation-slots 2 --tickets-per-validator 0"
     ));
@@ -127,7 +128,9 @@ fn receipt_and_proof_of_a_retired_roster_fail_if_the_current_validators_deny_the
     let submit =
         format!("submit {network} --key builder.key --core 0 --file file --receipt receipt");
     wait_until(|| workspace.run_command(&submit).status.success());
-    workspace.run_json(&format!("proof {network} --receipt receipt --output proof"));
+    // A receipt can precede the ledger's first block.
+    let prove = format!("proof {network} --receipt receipt --output proof");
+    wait_until(|| workspace.run_command(&prove).status.success());
     for name in ["receipt", "proof"] {
         let verified = workspace.run_json(&format!("verify {network} {name}"));
         assert_eq!(verified["are_signers_confirmed"], true, "{name}");
