@@ -5,3 +5,6 @@ One host cannot run `repair-full-count`, which needs about 100 CPUs. The [first 
 
 1. Do the 340 validators now sign within two slots of their return?
 2. What limits the repair once they do, and which streams saturate the machines?
+
+## Questions for the second 32 machines
+Repair now has a minimum share and a cache, refused pushes are not repeated, small shards share commits, and the leader limits its single statements. Does the repair end within 20 slots, and does the ledger keep up through both returns?
