@@ -74,7 +74,8 @@ pub struct Status {
     pub validator_index: Option<ValIndex>,
     /// Whether it signs nothing until its clock and history are checked.
     pub is_syncing: bool,
-    /// Whether it rebuilds a lost index. Until then, it calls no package unknown.
+    /// Whether it counts its missing shards after a start, or rebuilds a lost index. During a rebuild, it
+    /// calls no package unknown.
     pub is_checking_history: bool,
     /// Whether it sheds load, because it is short of CPU time or its disk has stalled.
     pub is_overloaded: bool,
@@ -380,7 +381,8 @@ impl Node {
             slot: chain.get_current_slot(),
             validator_index: chain.get_own_index(),
             is_syncing: sync.first_signable_anchor.is_none(),
-            is_checking_history: !custody.catalog.is_indexed(),
+            is_checking_history: !custody.catalog.is_indexed()
+                || !synchronizer.inventory.is_counted(),
             is_overloaded: self.load.is_overloaded(),
             queueing_delay: self.load.get_queueing_delay(),
             core_queues: self.server.guarantor.list_core_queues(),

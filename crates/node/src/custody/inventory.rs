@@ -2,7 +2,8 @@
 //!
 //! The counts are a cache of the index, one per anchor slot. A start counts every slot, and later
 //! only those that the store reports as changed. So they are right after any restart, and repair
-//! needs no cursor of its own.
+//! needs no cursor of its own. The first count takes minutes on a long history, so a refresh does only
+//! one step of it. Meanwhile listings and repair continue, and the status calls every slot incomplete.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -47,6 +48,8 @@ pub struct Inventory {
     scan: tokio::sync::Mutex<Option<Scan>>,
     state: Mutex<State>,
     pub(super) slot_queued: Notify,
+    /// Notified by a refresh that has left slots uncounted.
+    count_unfinished: Notify,
     pub(super) verdicts: Mutex<Verdicts>,
 }
 
@@ -57,6 +60,8 @@ struct Scan {
     first_anchor: Slot,
     /// After a halt or a jump of the clocks, the stored slots can be years apart.
     stale_slots: RangeSet<Slot>,
+    /// The slots that the first count has yet to read.
+    uncounted_slots: RangeSet<Slot>,
 }
 
 #[derive(Default)]
@@ -172,6 +177,11 @@ impl Inventory {
         cover_slots(missing_counts.len(), max_count, |slots| {
             missing_counts.range(slots).filter(is_recoverable).map(|(&slot, _)| slot)
         })
+    }
+
+    /// Returns whether every retained slot has been counted.
+    pub fn is_counted(&self) -> bool {
+        self.state.lock().summary.is_some()
     }
 
     /// Queues every anchor slot that has a missing shard.
@@ -290,45 +300,73 @@ impl Synchronizer {
         Ok(sample)
     }
 
-    /// Brings the counts up to date with everything that was stored before the call.
+    /// Completes each count that a refresh has started. After an error, the store's maintenance resumes it.
+    pub(super) async fn count_history(self: Arc<Self>) {
+        loop {
+            self.inventory.count_unfinished.notified().await;
+            let _ = self.refresh_inventory().await;
+        }
+    }
+
+    /// Counts the slots that have changed before the call, and the next ones that are still uncounted.
+    /// The inventory has no summary while any of those remain.
     pub(super) async fn refresh_inventory(&self) -> Result<(), RequestError> {
         let (inventory, store) = (&self.inventory, &self.custody.catalog.store);
         let mut scan = inventory.scan.lock().await;
         // A key that returns at another index holds the wrong shards.
         let own_index = self.chain.get_own_index();
         scan.take_if(|scan| own_index.is_some() && own_index != scan.own_index);
-        let Scan { first_anchor, stale_slots, .. } = scan.get_or_insert_with(|| {
-            inventory.state.lock().summary = None;
-            Scan { own_index, first_anchor: Slot::MAX, stale_slots: RangeSet::new() }
-        });
+        let Scan { first_anchor, stale_slots, uncounted_slots, .. } =
+            scan.get_or_insert_with(|| {
+                inventory.state.lock().summary = None;
+                let (stale_slots, uncounted_slots) = Default::default();
+                Scan { own_index, first_anchor: Slot::MAX, stale_slots, uncounted_slots }
+            });
         // The range is empty except in a new scan, and after the clock went back.
         let (oldest, stored) = (self.chain.get_retained_start(), store.get_anchor_slots());
         let uncounted =
             oldest.max(stored.start)..mem::replace(first_anchor, oldest).min(stored.end);
         let new_slots = mem::take(&mut inventory.verdicts.lock().new_slots);
         let changed = store.take_changed_slots().into_iter().chain(new_slots);
-        let ranges =
-            changed.map(|slot| slot.max(oldest)..slot.saturating_add(1)).chain([uncounted]);
+        let ranges = changed.map(|slot| slot.max(oldest)..slot.saturating_add(1));
         stale_slots.extend(ranges.filter(|slots| !slots.is_empty()));
+        if !uncounted.is_empty() {
+            uncounted_slots.insert(uncounted);
+        }
         if oldest > 0 {
             stale_slots.remove(0..oldest);
+            uncounted_slots.remove(0..oldest);
         }
         inventory.expire(oldest);
-        while let Some(first) = stale_slots.first().cloned() {
-            let limit = self.skip_empty_slots(first.clone()).await?.saturating_add(SLOTS_PER_SCAN);
-            let mut ends = stale_slots.overlapping(first.start..limit).map(|slots| slots.end);
-            let anchors = first.start..ends.next_back().unwrap_or(first.end).min(limit);
-            let missing = self.list_missing(anchors.clone()).await?;
-            inventory.verdicts.lock().retain_missing(anchors.clone(), &missing);
-            inventory.state.lock().set_missing(anchors.clone(), &missing);
+        if let Some(anchors) = self.count_first_slots(uncounted_slots).await? {
             stale_slots.remove(anchors);
         }
+        while self.count_first_slots(stale_slots).await?.is_some() {}
         let (verdicts, mut state) = (inventory.verdicts.lock(), inventory.state.lock());
-        state.summary = Some(state.summarize(&verdicts));
+        state.summary = uncounted_slots.is_empty().then(|| state.summarize(&verdicts));
+        if !uncounted_slots.is_empty() {
+            inventory.count_unfinished.notify_one();
+        }
         if !state.queue.is_empty() {
             inventory.slot_queued.notify_one();
         }
         Ok(())
+    }
+
+    /// Counts as many of the first `slots` as one scan covers, removes them, and returns their range.
+    async fn count_first_slots(
+        &self,
+        slots: &mut RangeSet<Slot>,
+    ) -> Result<Option<Range<Slot>>, RequestError> {
+        let Some(first) = slots.first().cloned() else { return Ok(None) };
+        let limit = self.skip_empty_slots(first.clone()).await?.saturating_add(SLOTS_PER_SCAN);
+        let mut ends = slots.overlapping(first.start..limit).map(|slots| slots.end);
+        let anchors = first.start..ends.next_back().unwrap_or(first.end).min(limit);
+        let missing = self.list_missing(anchors.clone()).await?;
+        self.inventory.verdicts.lock().retain_missing(anchors.clone(), &missing);
+        self.inventory.state.lock().set_missing(anchors.clone(), &missing);
+        slots.remove(anchors.clone());
+        Ok(Some(anchors))
     }
 
     /// Returns a slot of `anchors` before which none of them has a report, or their end. It is their

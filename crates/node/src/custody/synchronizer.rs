@@ -65,6 +65,7 @@ impl Synchronizer {
         supervisor.spawn_service("candidates", this.clone().follow_candidates());
         supervisor.spawn_service("recoverability", this.clone().poll_holders());
         supervisor.spawn_service("backlog estimate", this.clone().estimate_backlog());
+        supervisor.spawn_service("inventory", this.clone().count_history());
         supervisor.spawn_service("parents", this.clone().keep_parents());
         supervisor.spawn_service("revalidation", this.clone().revalidate_guarantees());
         supervisor.spawn_service("store maintenance", this.clone().maintain_store());
@@ -94,8 +95,8 @@ impl Synchronizer {
         }
     }
 
-    /// Precedes each advance of the progress, so that no slot is synced while a missing shard of it
-    /// is uncounted.
+    /// Precedes each advance of the progress, so that the status calls no slot complete while a
+    /// missing shard of it is uncounted.
     pub(super) async fn wait_for_inventory(&self) {
         self.wait_for_index().await;
         while self.refresh_inventory().await.is_err() {

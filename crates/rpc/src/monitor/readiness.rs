@@ -17,9 +17,7 @@ pub enum NotReady {
     NoQuorum { actual: usize, quorum: usize },
     #[error("the validator has just started, and signs packages from slot {0} on")]
     Starting(Slot),
-    #[error(
-        "the validator is comparing its stored history with peers after an upgrade or a restore"
-    )]
+    #[error("the validator is counting its stored shards after a start, or rebuilding its index")]
     CheckingHistory,
     #[error("writes to the data directory fail; check the disk and its free space")]
     DiskFailing,

@@ -13,6 +13,7 @@ use std::{
 
 use coreguard_client::PackageBuilder;
 use coreguard_protocol::{ChainView, Reason, messages::kind};
+use coreguard_runtime::{Pool, enable_inline_execution_with_latency};
 use coreguard_simulation::{Cluster, ClusterConfig, HostIndex, TestPackage, delay_current_job};
 use coreguard_store::{FileSystem, Identity, Store, StoreConfig, Tuning};
 
@@ -50,6 +51,35 @@ fn start_does_not_read_the_history_again() {
         println!("reads of a start with 100 and with 500 packages: {start_costs:?}");
         // Each scan of the history costs one read per package.
         assert!(start_costs[1] < start_costs[0] + 200);
+    });
+}
+
+#[test]
+fn validator_is_synced_but_not_ready_while_it_counts_a_long_history() {
+    run_with(ClusterConfig::new(1, 6), async |cluster| {
+        // Each package needs a scan of its own.
+        let mut packages = Vec::new();
+        for index in 1..=36 {
+            cluster.set_clocks_ahead(300 * index);
+            cluster.wait_slots(3).await;
+            assert!(cluster.wait_until_signing(20).await);
+            packages.push(certify_small(cluster, 0).await);
+        }
+        cluster.wait_slots(20).await;
+        stop_and_flush_index(cluster).await;
+        enable_inline_execution_with_latency(|pool| {
+            Duration::from_millis(200) * u32::from(pool == Pool::Short)
+        });
+        cluster.restart([0]).await;
+        let get_status = |cluster: &Cluster| cluster.get_host(0).get_status().unwrap();
+        let is_synced =
+            |cluster: &Cluster| get_status(cluster).sync.first_synced_anchor <= cluster.get_slot();
+        assert!(cluster.wait_until(5, is_synced).await);
+        let status = get_status(cluster);
+        assert!(status.is_checking_history && status.custody.unsynced_slot_count > 0);
+        assert_eq!(status.custody.complete_anchor_end, 0);
+        assert!(cluster.wait_until(5, is_complete).await);
+        assert!(cluster.has_shards(0, &packages));
     });
 }
 
@@ -115,13 +145,8 @@ fn each_holder_of_a_new_parent_sends_one_request() {
     });
 }
 
-/// Certifies packages, lets their slots close, and stops host 0 with two gaps in its index.
-async fn lose_two_runs(cluster: &mut Cluster) -> Vec<Arc<TestPackage>> {
-    let mut packages = certify_series(cluster, 2).await;
-    // These are alone in the first section.
-    cluster.restart([0]).await;
-    packages.extend(certify_series(cluster, 70).await);
-    cluster.wait_slots(40).await;
+/// Stops host 0, and writes its index to runs.
+async fn stop_and_flush_index(cluster: &mut Cluster) {
     cluster.kill([0]);
     // The process holds the lock until its tasks are dropped.
     cluster.wait_slots(1).await;
@@ -133,9 +158,19 @@ async fn lose_two_runs(cluster: &mut Cluster) -> Vec<Arc<TestPackage>> {
     // A start with these thresholds writes a run for every eight records.
     let tuning = Tuning { flush_records: 1, max_run_records: 1, ..Tuning::default() };
     drop(Store::open_tuned(Arc::new(host.disk.clone()), config, tuning).unwrap());
+}
+
+/// Certifies packages, lets their slots close, and stops host 0 with two gaps in its index.
+async fn lose_two_runs(cluster: &mut Cluster) -> Vec<Arc<TestPackage>> {
+    let mut packages = certify_series(cluster, 2).await;
+    // These are alone in the first section.
+    cluster.restart([0]).await;
+    packages.extend(certify_series(cluster, 70).await);
+    cluster.wait_slots(40).await;
+    stop_and_flush_index(cluster).await;
     let runs = list_files(cluster, 0, "/index/");
     for path in [&runs[0], &runs[runs.len() - 2]] {
-        host.disk.remove(path).unwrap();
+        cluster.get_host(0).disk.remove(path).unwrap();
     }
     packages
 }
