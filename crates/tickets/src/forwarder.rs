@@ -3,7 +3,8 @@
 //! The *first pass* tries each recipient once, equally many in each slot, at its
 //! [`Timing::get_batch_time`]. A recipient whose forward fails, or whose time was missed in a
 //! pause or a restart, is retried while it is reachable: slowly during the first pass, then as fast
-//! as the deadline requires, up to a cap, and only as fast as recipients answer.
+//! as the deadline requires, up to a cap, and only as fast as recipients answer. Retries yield to
+//! the proxy's other work: they slow down as its queueing delay grows.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -26,6 +27,9 @@ const MAX_FIRST_PASS_SPEEDUP: f64 = 2.5;
 const MAX_LATENESS: Duration = Duration::from_secs(1);
 /// During the first pass, there is at most one retry for this many scheduled forwards.
 const FORWARDS_PER_RETRY: u32 = 10;
+/// The retries of one ticket start this many queueing delays apart. A validator serves about five
+/// tickets after the first pass, which together get the rate of its other background requests.
+const RETRY_INTERVAL_FACTOR: u32 = 100;
 
 /// The lowest limit on forwards in flight, so that a few slow recipients delay no others.
 const MIN_IN_FLIGHT_LIMIT: usize = 5;
@@ -60,6 +64,7 @@ pub struct Forwarder {
     /// The earliest time of each pending retry.
     retries: BTreeMap<ValIndex, Duration>,
     next_retry_time: Duration,
+    queueing_delay: Duration,
 }
 
 impl Forwarder {
@@ -78,7 +83,13 @@ impl Forwarder {
             in_flight: BTreeSet::new(),
             retries: BTreeMap::new(),
             next_retry_time: Duration::ZERO,
+            queueing_delay: Duration::ZERO,
         }
+    }
+
+    /// Sets how much longer the proxy's tasks wait than on a healthy node, which paces later retries.
+    pub fn set_queueing_delay(&mut self, queueing_delay: Duration) {
+        self.queueing_delay = queueing_delay;
     }
 
     /// Sets the validators to serve. Removing some keeps the others' times; adding any starts a
@@ -214,11 +225,14 @@ impl Forwarder {
         Some(Forward { recipient, should_query_first: true })
     }
 
-    /// Returns the number of forwards in flight at which retries pause: one slot of a first pass.
+    /// Returns the number of forwards in flight at which retries pause. Each acknowledgement raises
+    /// it, up to one slot of a first pass. The further proxies of all tickets start together, and
+    /// would otherwise each add that many requests to the recipients' backlog.
     fn get_in_flight_limit(&self) -> usize {
         let interval = self.timing.get_forward_interval(self.validator_count);
         let limit = self.timing.slot_duration.div_duration_f64(interval);
-        (limit as usize).max(MIN_IN_FLIGHT_LIMIT)
+        (limit as usize)
+            .clamp(MIN_IN_FLIGHT_LIMIT, MIN_IN_FLIGHT_LIMIT + self.acknowledgements.len())
     }
 
     fn get_next_retry_time(&self, now: Duration, ready_count: u32) -> Duration {
@@ -234,6 +248,8 @@ impl Forwarder {
         }
         let min_interval = timing.get_min_retry_interval(self.validator_count);
         let remaining_time = timing.retry_end().saturating_sub(now);
-        now + (remaining_time / ready_count).clamp(min_interval, window / 100)
+        let interval =
+            (remaining_time / ready_count).max(self.queueing_delay * RETRY_INTERVAL_FACTOR);
+        now + interval.clamp(min_interval, window / 100)
     }
 }

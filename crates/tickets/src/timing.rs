@@ -13,6 +13,8 @@ const BATCH_SLOT_PERCENT: u32 = 60;
 const PROBE_STEP_COUNT: u32 = 512;
 /// The steps between the two probes of a pair of validators, in which the first can complete.
 const REVERSE_PROBE_DELAY_STEPS: u32 = 32;
+/// A member's probes start this many queueing delays apart, like its other background requests.
+const PROBE_INTERVAL_FACTOR: u32 = 20;
 
 /// The times of the lottery for one epoch, since the Unix epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -155,6 +157,12 @@ impl Timing {
         let start = self.reachable_from();
         let duration = self.decision_time().saturating_sub(start + self.request_timeout());
         start + duration * step / (PROBE_STEP_COUNT + REVERSE_PROBE_DELAY_STEPS)
+    }
+
+    /// Returns the shortest time between two probes of a member whose tasks wait for `queueing_delay`.
+    /// At least 20 fit between [`Self::reachable_from`] and [`Self::decision_time`].
+    pub fn get_min_probe_interval(&self, queueing_delay: Duration) -> Duration {
+        (queueing_delay * PROBE_INTERVAL_FACTOR).min(self.window() / 250)
     }
 
     /// Returns when a validator completes its pool from peers. `phase`, from 0 to 1, spreads them.

@@ -3,8 +3,9 @@
 //!
 //! A sender needs this only for the recipients that lack its ticket. Probing only those would tell
 //! them who made it, so every member probes on a schedule that is independent of its own tickets.
+//! Under load, the schedule is postponed. See [`Session::may_be_reachable`] for those that it omits.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use coreguard_network::TrafficClass;
 use coreguard_protocol::ValIndex;
@@ -23,14 +24,24 @@ impl Session {
             .collect();
         schedule.sort_unstable();
         self.handles.wait_for_clock_check().await;
+        // The postponement never shrinks, so that the end of an overload releases no burst.
+        let (mut postponement, mut earliest_time) = (Duration::ZERO, Duration::ZERO);
         for (time, index) in schedule {
-            self.sleep_until(time).await;
+            postponement = postponement.max(earliest_time.saturating_sub(time));
+            self.sleep_until(time + postponement).await;
             if self.now() >= timing.window_end {
                 return;
             }
-            if !self.is_local(&self.get_recipient(index)) && !self.has_answered(index) {
-                self.handles.supervisor.spawn("ticket probe", self.clone().send_probe(index));
+            if self.is_local(&self.get_recipient(index)) || self.has_answered(index) {
+                continue;
             }
+            // The probe of an unreachable recipient fails without sending anything.
+            if !self.is_unreachable(index) {
+                let interval =
+                    timing.get_min_probe_interval(self.handles.load.get_queueing_delay());
+                earliest_time = time + postponement + interval;
+            }
+            self.handles.supervisor.spawn("ticket probe", self.clone().send_probe(index));
         }
     }
 

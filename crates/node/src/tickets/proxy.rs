@@ -84,7 +84,7 @@ impl Session {
         duty.owner.get_or_init(|| sender);
         duty.recipients_changed.notify_one();
         let is_responsive =
-            |&index: &_| self.has_answered(index) || duty.refusers.lock().contains(&index);
+            |&index: &_| self.may_be_reachable(index) || duty.refusers.lock().contains(&index);
         let responsive = missing.iter().copied().filter(is_responsive).collect();
         let mut forwarder = duty.forwarder.lock();
         forwarder.set_recipients(recipients, self.now());
@@ -138,6 +138,7 @@ impl Session {
         while self.now() < window_end {
             let next_time = {
                 let (mut forwarder, now) = (duty.forwarder.lock(), self.now());
+                forwarder.set_queueing_delay(self.handles.load.get_queueing_delay());
                 while let Some(forward) = forwarder.poll_forward(now, is_reachable) {
                     forwards.push(self.send_forward(&duty, forward));
                 }

@@ -232,8 +232,7 @@ impl Session {
                 sender.handle_resumption(now);
             }
             if now >= timing.decision_time() {
-                let is_responsive =
-                    |&index: &_| self.has_answered(index) || !self.is_unreachable(index);
+                let is_responsive = |&index: &_| self.may_be_reachable(index);
                 sender.add_responsive(sender.missing().clone().into_iter().filter(is_responsive));
             }
             if let Some(outcome) = sender.get_outcome(now) {

@@ -156,6 +156,14 @@ impl Session {
         self.is_local(&peer) || answered_at.is_some_and(|instant| instant.elapsed() <= period)
     }
 
+    /// Returns whether `Delivered` must not list recipient `index` as missing. From the decision time
+    /// on, that includes one to which no traffic has timed out: under load, it may have got neither a
+    /// retry nor a probe.
+    pub fn may_be_reachable(&self, index: ValIndex) -> bool {
+        self.has_answered(index)
+            || self.now() >= self.lottery.timing().decision_time() && !self.is_unreachable(index)
+    }
+
     /// Returns whether the latest traffic to recipient `index` has timed out.
     pub fn is_unreachable(&self, index: ValIndex) -> bool {
         self.handles.endpoint.get_peer_state(&self.get_recipient(index).id).is_unreachable

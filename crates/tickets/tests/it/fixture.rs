@@ -8,9 +8,15 @@ use coreguard_protocol::{
 use coreguard_tickets::{Lottery, RingProver};
 use jam_std_common::bandersnatch::Secret;
 
+pub const GENESIS_TIME: Duration = Duration::from_secs(1_000);
+
 pub fn build_lottery(validator_count: ValIndex, epoch: EpochIndex) -> Lottery {
-    let parameters = Parameters::new(validator_count, Duration::from_secs(1_000));
-    let addresses = (0..validator_count).map(|port| SocketAddr::from(([127, 0, 0, 1], port)));
+    build_lottery_with(Parameters::new(validator_count, GENESIS_TIME), epoch)
+}
+
+pub fn build_lottery_with(parameters: Parameters, epoch: EpochIndex) -> Lottery {
+    let addresses =
+        (0..parameters.validator_count).map(|port| SocketAddr::from(([127, 0, 0, 1], port)));
     let authorizers = vec![Vec::new(); parameters.core_count().into()];
     let roster = development::build_roster(addresses, authorizers, Vec::new());
     let network = development::build_network(parameters, roster, 4).expect("the roster is valid");

@@ -3,5 +3,6 @@
 mod delivery;
 mod fixture;
 mod pool;
+mod retries;
 mod ring;
 mod rules;

@@ -3,4 +3,5 @@
 mod cluster;
 mod delivery;
 mod local_faults;
+mod overload;
 mod refusals;
