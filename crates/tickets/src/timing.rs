@@ -9,7 +9,7 @@ use coreguard_protocol::{EpochIndex, MAX_CLOCK_SKEW, Parameters, Reason};
 
 /// How far into a slot first passes send. Packages that start with the slot are certified by then.
 const BATCH_SLOT_PERCENT: u32 = 60;
-/// One step for each distance between two indices, modulo the largest validator count.
+/// The steps over which the distances between two indices are spread, whatever the validator count.
 const PROBE_STEP_COUNT: u32 = 512;
 /// The steps between the two probes of a pair of validators, in which the first can complete.
 const REVERSE_PROBE_DELAY_STEPS: u32 = 32;
@@ -153,7 +153,8 @@ impl Timing {
     pub fn get_probe_time(&self, offset: u16, validator_count: u16) -> Duration {
         let reverse_offset = validator_count - offset;
         let delay_steps = if offset > reverse_offset { REVERSE_PROBE_DELAY_STEPS } else { 0 };
-        let step = u32::from(offset.min(reverse_offset)) + delay_steps;
+        let distance = u32::from(offset.min(reverse_offset));
+        let step = distance * 2 * PROBE_STEP_COUNT / u32::from(validator_count) + delay_steps;
         let start = self.reachable_from();
         let duration = self.decision_time().saturating_sub(start + self.request_timeout());
         start + duration * step / (PROBE_STEP_COUNT + REVERSE_PROBE_DELAY_STEPS)

@@ -221,6 +221,13 @@ fn probes_are_spread_evenly_and_time_out_before_the_decision() {
 }
 
 #[test]
+fn probes_of_a_small_network_are_no_burst() {
+    let timing = LOTTERY.timing();
+    let seconds = (1..25).map(|offset| timing.get_probe_time(offset, 48).as_secs());
+    assert_eq!(BTreeSet::from_iter(seconds).len(), 24);
+}
+
+#[test]
 fn late_crash_of_the_second_proxy_does_not_fail_the_ticket() {
     let dead = list_non_proxies(1);
     for crash_time in 85..98 {
