@@ -95,6 +95,10 @@ pub const REPAIR_DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(60);
 /// How long the first repairer may take beyond its quiet periods. It covers a few of the largest
 /// batches at the default `repair_mbit`.
 pub const REPAIR_SERVICE_TIMEOUT: Duration = Duration::from_secs(12);
+/// A batch that has taken this long continues at the normal priority. Busy CPUs starve the low one.
+pub const REPAIR_LOW_PRIORITY_DURATION: Duration = Duration::from_secs(4);
+/// How long a repairer keeps a rebuilt package after the last request for it.
+pub const REPAIR_CACHE_LIFETIME: Duration = Duration::from_secs(120);
 /// How long repair avoids a peer that has failed.
 pub const REPAIR_PEER_PENALTY: Duration = Duration::from_secs(60);
 /// Validators that return together learn their guarantees over a time that grows with their number.

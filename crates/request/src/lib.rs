@@ -13,3 +13,4 @@ mod progress;
 pub use call::{CallError, Replies, call, call_short, find_refusal, start_call, to_refusal};
 pub use gather::{Decision, Fanout};
 pub use methods::{Method, ReplyOf, RequestOf};
+pub use progress::observe_progress;

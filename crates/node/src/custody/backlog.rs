@@ -2,19 +2,24 @@
 //!
 //! A report may be repaired once its guarantee is stored, unless the ledger has decided against it.
 
-use std::{future::ready, sync::Arc};
+use std::{future::ready, pin::Pin, sync::Arc};
 
 use coreguard_coding::Shard;
 use coreguard_network::TrafficClass;
 use coreguard_protocol::{
     PeerDetails, Reason, Slot, VerifiedGuarantee,
-    messages::{ListPosition, ShardParts},
+    messages::{ListPosition, RepairTarget, ShardParts},
 };
 use coreguard_runtime::{Pool, get_approximate_deadline, run_blocking};
-use futures::{Stream, StreamExt, stream};
+use futures::{
+    Stream, StreamExt,
+    stream::{self, BoxStream, Peekable},
+};
 use tokio::time::{Instant, timeout_at};
 
-use super::{Bandwidth, Synchronizer, recoverability::Verdict, transfers::Lookup};
+use super::{
+    Bandwidth, Synchronizer, record::decode_guarantee, recoverability::Verdict, transfers::Lookup,
+};
 use crate::request::RequestError;
 
 /// Shards that are still missing are tried again this often, once no new one is left.
@@ -39,12 +44,34 @@ pub enum RepairFailure {
     InvalidEncoding,
 }
 
+type Positions<'a> = Peekable<BoxStream<'a, ListPosition>>;
+
+/// Returns the first `min_len` of `positions`, with the rest of the last one's slot.
+async fn take_slots(
+    mut positions: Positions<'_>,
+    min_len: usize,
+) -> Option<(Vec<ListPosition>, Positions<'_>)> {
+    let mut list = vec![positions.next().await?];
+    while let slot = list[list.len() - 1].anchor_slot
+        && let is_short = list.len() < min_len
+        && let Some(next) =
+            Pin::new(&mut positions).next_if(|next| is_short || next.anchor_slot == slot).await
+    {
+        list.push(next);
+    }
+    Some((list, positions))
+}
+
 pub struct Backlog(pub Arc<Synchronizer>);
 
 impl Backlog {
-    /// Yields the positions of the missing shards, newest first, in lists of at most `max_len`. Once
-    /// none is left, it yields those that are still missing again.
-    pub fn follow_missing(&self, max_len: usize) -> impl Stream<Item = Vec<ListPosition>> + Send {
+    /// Yields the positions of the missing shards, newest first. A list has
+    /// whole slots, and ends once it has `get_min_len()` positions. When none is left, it yields those that
+    /// are still missing again.
+    pub fn follow_missing(
+        &self,
+        get_min_len: impl Fn() -> usize + Copy + Send + Sync,
+    ) -> impl Stream<Item = Vec<ListPosition>> + Send {
         let synchronizer = &*self.0;
         let rounds = stream::unfold(None, move |refill_time| async move {
             let inventory = &synchronizer.inventory;
@@ -56,7 +83,14 @@ impl Backlog {
                 inventory.refill();
                 Some(get_approximate_deadline(synchronizer.chain.timing.slot / ROUNDS_PER_SLOT))
             });
-            Some((synchronizer.drain_missing().chunks(max_len), refill_time))
+            let is_due = |position: &ListPosition| {
+                ready(!synchronizer.transfers.deferred_slots.lock().contains(&position.anchor_slot))
+            };
+            let positions = synchronizer.drain_missing().filter(is_due).boxed().peekable();
+            Some((
+                stream::unfold(positions, move |rest| take_slots(rest, get_min_len())),
+                refill_time,
+            ))
         });
         rounds.flatten()
     }
@@ -71,8 +105,7 @@ impl Backlog {
     /// it returns none, and they are yielded again.
     pub async fn look_up(&self, mut positions: Vec<ListPosition>) -> Vec<MissingShard> {
         let (synchronizer, verdicts) = (&*self.0, &self.0.inventory.verdicts);
-        let copied_end =
-            self.list_predecessors().into_iter().map(|(_, end)| end).max().unwrap_or(0);
+        let copied_end = self.get_copied_end();
         positions.retain(|&position| {
             let verdicts = verdicts.lock();
             let may_copy = position.anchor_slot < copied_end
@@ -119,6 +152,11 @@ impl Backlog {
             .collect()
     }
 
+    /// Returns the first anchor slot that no predecessor is asked for.
+    pub fn get_copied_end(&self) -> Slot {
+        self.list_predecessors().into_iter().map(|(_, end)| end).max().unwrap_or(0)
+    }
+
     /// Verifies and stores `shards`, and returns whether each is false. One that is refused for another
     /// reason stays missing, and is yielded again.
     pub async fn store_shards(&self, shards: Vec<(VerifiedGuarantee, Shard)>) -> Vec<bool> {
@@ -151,6 +189,23 @@ impl Backlog {
         let catalog = self.0.custody.catalog.clone();
         let read = move || positions.into_iter().map(|each| catalog.read_shard_at(each)).collect();
         run_blocking(Pool::Background, read).await
+    }
+
+    /// Returns the `targets` that no stored guarantee contradicts, in their order.
+    pub async fn select_possible(&self, mut targets: Vec<RepairTarget>) -> Vec<RepairTarget> {
+        if targets.is_empty() {
+            return targets;
+        }
+        let catalog = self.0.custody.catalog.clone();
+        let select = move || {
+            targets.retain(|target| {
+                let record = catalog.find_at(target.position).ok().flatten();
+                let guarantee = record.and_then(|record| decode_guarantee(&record).ok());
+                guarantee.is_none_or(|guarantee| RepairTarget::from(&guarantee) == *target)
+            });
+            targets
+        };
+        run_blocking(Pool::Background, select).await
     }
 
     pub fn get_bandwidth(&self) -> &Bandwidth {

@@ -4,19 +4,20 @@
 use std::{collections::BTreeMap, mem, ops::Range, sync::Arc};
 
 use coreguard_ledger::{CoreSummary, Entry, Event, EventKind, State, Status};
-use coreguard_protocol::{CoreIndex, Hash, Slot, messages::ListPosition};
+use coreguard_protocol::{CoreIndex, Hash, PeerDetails, Slot, messages::ListPosition};
 use coreguard_runtime::{Pool, run_blocking, sleep_approximately};
+use futures::{StreamExt, stream};
 use rand::Rng;
 use rangemap::RangeSet;
-use tokio::time::Instant;
+use tokio::{sync::Semaphore, time::Instant};
 
 use super::{
     Origin, Synchronizer,
-    adoption::{COPY_BATCH_SIZE, get_position},
+    adoption::{COPY_BATCH_SIZE, Pacing, get_position},
     cursor::{CoreCursor, Cursor},
     progress::{MAX_LAG_SLOTS, Walk},
 };
-use crate::request::RequestError;
+use crate::{request::RequestError, timing::COPY_HEDGE_DELAY};
 
 const STEPS_PER_SLOT: u32 = 4;
 /// The cores share them. Each step scans the index rows of its events' slots once.
@@ -27,6 +28,10 @@ const EVENTS_PER_SWEEP_STEP: u64 = 1 << 17;
 const MAX_ABSENT_COUNT: usize = 1 << 16;
 /// The peers that one step asks for a batch. With a third faulty, one step in 40 million fails.
 const MAX_SOURCE_COUNT: usize = 16;
+/// A peer's cold disk supplies about 400 guarantees per second, and up to 680 packages arrive.
+const MAX_OPEN_BATCH_COUNT: usize = 8;
+/// Verifying and storing this many guarantees is one step of `LoadMonitor::pace_repair`.
+const GUARANTEES_PER_REPAIR_STEP: usize = 64;
 
 /// What the walk needs of a head.
 pub(super) struct Head {
@@ -84,7 +89,7 @@ impl Synchronizer {
                 sweep_time = Instant::now() + interval;
             }
             match has_backlog {
-                true => self.load.pace_background(1).await,
+                true => self.load.pace_repair(1).await,
                 false => {
                     sleep_approximately(self.chain.parameters().slot_duration() / STEPS_PER_SLOT)
                         .await
@@ -272,25 +277,53 @@ impl Walker {
         Ok(())
     }
 
+    /// Copies several batches at once, each from its own peer. Their number grows while they are fast.
     async fn copy_absent(&mut self) -> Result<(), RequestError> {
-        let synchronizer = &*self.synchronizer;
+        let synchronizer @ Synchronizer { load, transfers, .. } = &*self.synchronizer;
         let overdue = self.absent.range(..self.get_first_pushed()).map(|(&key, _)| key);
-        let (overdue, mut rng) =
-            (Vec::from_iter(overdue), synchronizer.chain.create_rng("sources"));
+        let overdue = Vec::from_iter(overdue);
         let set_copying = |is_copying| {
             let flag = &synchronizer.is_copying_backlog;
             flag.send_if_modified(|value| mem::replace(value, is_copying) != is_copying);
         };
-        let (_guard, mut has_advanced) = (scopeguard::guard(false, set_copying), false);
-        for batch in overdue.rchunks(COPY_BATCH_SIZE) {
-            set_copying(has_advanced);
-            let predecessors = synchronizer.list_storing_predecessors().into_iter();
-            let peers = (synchronizer.peers.sample(&mut rng).take(MAX_SOURCE_COUNT))
-                .chain(predecessors.map(|tenure| tenure.holder.to_peer()));
-            let guarantees = synchronizer.copy_guarantees(peers.collect(), batch).await;
-            let stored = synchronizer.store_guarantees(Origin::Admitted, guarantees).await?;
+        if overdue.len() > COPY_BATCH_SIZE {
+            transfers.deferred_slots.lock().extend(overdue.iter().map(|each| each.anchor_slot));
+        }
+        let _guard = scopeguard::guard((), |()| {
+            set_copying(false);
+            transfers.deferred_slots.lock().clear();
+        });
+        let (permits, mut width) = (&Semaphore::new(1), 1);
+        let mut rng = synchronizer.chain.create_rng("sources");
+        let mut copies = stream::iter(overdue.rchunks(COPY_BATCH_SIZE))
+            .then(|batch| async move {
+                let permit = permits.acquire().await.expect("the semaphore is never closed");
+                load.pace_repair(batch.len().div_ceil(GUARANTEES_PER_REPAIR_STEP)).await;
+                (batch, permit)
+            })
+            .map(|(batch, permit)| {
+                let peers = synchronizer.peers.sample(&mut rng).take(MAX_SOURCE_COUNT).collect();
+                let (start, copy) = (Instant::now(), synchronizer.copy_certified(peers, batch));
+                async move { (copy.await, start.elapsed(), permit) }
+            })
+            .buffered(MAX_OPEN_BATCH_COUNT)
+            .boxed();
+        let mut remaining = &overdue[..];
+        while let Some((stored, elapsed, permit)) = copies.next().await {
+            let stored = stored?;
             stored.iter().for_each(|position| _ = self.absent.remove(position));
-            has_advanced = !stored.is_empty();
+            remaining = &remaining[..remaining.len().saturating_sub(COPY_BATCH_SIZE)];
+            set_copying(!stored.is_empty() && !remaining.is_empty());
+            let deferred_end = remaining.last().map_or(0, |next| next.anchor_slot + 1);
+            transfers.deferred_slots.lock().split_off(&deferred_end);
+            let is_fast = elapsed < 2 * COPY_HEDGE_DELAY;
+            if is_fast && width < MAX_OPEN_BATCH_COUNT {
+                permits.add_permits(1);
+                width += 1;
+            } else if !is_fast && width > 1 {
+                permit.forget();
+                width -= 1;
+            }
         }
         Ok(())
     }
@@ -331,6 +364,21 @@ impl Walker {
 }
 
 impl Synchronizer {
+    /// Copies the guarantees of `positions` from `peers` or predecessors, and returns those that it stores.
+    async fn copy_certified(
+        &self,
+        mut peers: Vec<PeerDetails>,
+        positions: &[ListPosition],
+    ) -> Result<Vec<ListPosition>, RequestError> {
+        let predecessors = self.list_storing_predecessors().into_iter();
+        peers.extend(predecessors.map(|tenure| tenure.holder.to_peer()));
+        let guarantees = self.request_guarantees(peers, positions, Pacing::Immediate).await;
+        let stored = self.store_guarantees(Origin::Admitted, guarantees).await?;
+        // After an error, the step refreshes it again.
+        let _ = self.refresh_inventory().await;
+        Ok(stored)
+    }
+
     /// Adds up to `max_count` of the last events of `core` at `indices` to `events`. Returns the indices
     /// that need no further reading, or `None` if the last event is missing. It blocks on the disk.
     fn read_suffix(

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use coreguard_coding::Shard;
 use coreguard_network::TrafficClass;
-use coreguard_protocol::{Reason, VerifiedGuarantee, messages::ListPosition};
+use coreguard_protocol::{Reason, Slot, VerifiedGuarantee, messages::ListPosition};
 use coreguard_recovery::{FetchOptions, Source};
 use coreguard_runtime::{Pool, run_blocking};
 use parking_lot::Mutex;
@@ -24,6 +24,8 @@ pub struct Transfers {
     /// A pull reserves memory that imports share, and its announcer may never answer.
     pub(super) pulls: PerPeerMutex,
     pub(super) throughput: Mutex<Throughput>,
+    /// Repair skips these anchor slots while their guarantees are copied, so that it requests each whole.
+    pub(super) deferred_slots: Mutex<BTreeSet<Slot>>,
 }
 
 impl Transfers {

@@ -24,6 +24,8 @@ const SMOOTHING: u32 = 4;
 const BACKGROUND_SMOOTHING: u32 = 32;
 /// Background requests start this many queueing delays apart: 12 in 6 s at `OVERLOAD_DELAY`.
 const BACKGROUND_INTERVAL_FACTOR: u32 = 20;
+/// A step of repair takes about 10 ms of CPU time, so it keeps 4% of a CPU however long the delay is.
+const MAX_REPAIR_INTERVAL: Duration = Duration::from_millis(250);
 
 pub struct LoadMonitor {
     retries: RetryBudget,
@@ -151,16 +153,32 @@ impl LoadMonitor {
         self.retries.deposit(count);
     }
 
-    /// Precedes backfill or repair that costs as much as `request_count` small requests. Callers
+    /// Returns the time between two background requests.
+    fn get_background_interval(&self) -> Duration {
+        // After an overload all validators have a backlog, and together it would cause the next.
+        let past_delay = self.long_term_delay.lock().saturating_sub(BACKLOG_DELAY);
+        self.get_background_delay().max(past_delay) * BACKGROUND_INTERVAL_FACTOR
+    }
+
+    /// Precedes `step_count` steps of the work that restores certified packages. It takes no turns with
+    /// other background work, so only a fixed number of callers may use it.
+    pub async fn pace_repair(&self, step_count: usize) {
+        for _ in 0..step_count {
+            match self.get_background_interval() {
+                Duration::ZERO => return,
+                interval => sleep(interval.min(MAX_REPAIR_INTERVAL)).await,
+            }
+        }
+    }
+
+    /// Precedes background work that costs as much as `request_count` small requests. Callers
     /// take turns for each of those, so none starves.
     pub async fn pace_background(&self, request_count: usize) {
         for _ in 0..request_count {
             let _turn = self.background_queue.lock().await;
-            // After an overload all validators have a backlog, and together it would cause the next.
-            let past_delay = self.long_term_delay.lock().saturating_sub(BACKLOG_DELAY);
-            match self.get_background_delay().max(past_delay) {
+            match self.get_background_interval() {
                 Duration::ZERO => return,
-                delay => sleep(delay * BACKGROUND_INTERVAL_FACTOR).await,
+                interval => sleep(interval).await,
             }
         }
     }

@@ -10,8 +10,13 @@ use coreguard_coding::{
 /// The verified shards of one package, by their index.
 pub type Shards = BTreeMap<u16, Shard>;
 
+/// A shard, with the number of its package in the batch and its index.
+pub type ReceivedShard = (usize, u16, Shard);
+
 pub struct Collection {
     packages: Vec<Shards>,
+    /// The shards of each package that have arrived, and count as valid until they are verified.
+    unverified_counts: Vec<usize>,
     recovery_threshold: usize,
     /// The holders that have neither answered nor failed.
     remaining_holder_count: usize,
@@ -20,24 +25,36 @@ pub struct Collection {
 impl Collection {
     pub fn new(package_count: usize, recovery_threshold: usize, holder_count: usize) -> Self {
         let packages = vec![Shards::new(); package_count];
-        Self { packages, recovery_threshold, remaining_holder_count: holder_count }
+        let unverified_counts = vec![0; package_count];
+        Self {
+            packages,
+            unverified_counts,
+            recovery_threshold,
+            remaining_holder_count: holder_count,
+        }
     }
 
     /// Returns the number of replies that the packages still need.
     pub fn get_deficit(&self) -> usize {
-        self.packages.iter().map(|shards| self.get_package_deficit(shards)).max().unwrap_or(0)
+        (0..self.packages.len()).map(|package| self.get_package_deficit(package)).max().unwrap_or(0)
     }
 
     /// Returns the packages that the next holder is asked for.
     pub fn list_incomplete(&self) -> Vec<usize> {
-        let is_incomplete =
-            |&package: &usize| self.get_package_deficit(&self.packages[package]) > 0;
-        (0..self.packages.len()).filter(is_incomplete).collect()
+        (0..self.packages.len()).filter(|&package| self.get_package_deficit(package) > 0).collect()
     }
 
-    /// Adds one holder's `shards`, each with its package and its index.
-    pub fn add_reply(&mut self, shards: Vec<(usize, u16, Shard)>) {
+    /// Counts one holder's unverified `shards`. Returns whether they complete a package, so that all
+    /// must be verified before a further holder is asked.
+    pub fn count_reply(&mut self, shards: &[ReceivedShard]) -> bool {
         self.remaining_holder_count -= 1;
+        shards.iter().for_each(|&(package, ..)| self.unverified_counts[package] += 1);
+        shards.iter().any(|&(package, ..)| self.count_shards(package) == self.recovery_threshold)
+    }
+
+    /// Replaces all unverified shards with the valid ones among them.
+    pub fn add_verified(&mut self, shards: Vec<ReceivedShard>) {
+        self.unverified_counts.fill(0);
         for (package, index, shard) in shards {
             if self.packages[package].len() < self.recovery_threshold {
                 self.packages[package].insert(index, shard);
@@ -51,10 +68,14 @@ impl Collection {
             .map(move |shards| (shards.len() == self.recovery_threshold).then_some(shards))
     }
 
+    fn count_shards(&self, package: usize) -> usize {
+        self.packages[package].len() + self.unverified_counts[package]
+    }
+
     /// A package that the remaining holders cannot complete needs nothing, or it would end the
     /// collection for the others.
-    fn get_package_deficit(&self, shards: &Shards) -> usize {
-        let deficit = self.recovery_threshold - shards.len();
+    fn get_package_deficit(&self, package: usize) -> usize {
+        let deficit = self.recovery_threshold.saturating_sub(self.count_shards(package));
         if deficit <= self.remaining_holder_count { deficit } else { 0 }
     }
 }
@@ -126,7 +147,8 @@ mod tests {
             assert!(collection.get_deficit() > 0);
             assert_eq!(collection.list_incomplete(), if index < 7 { vec![0, 1] } else { vec![1] });
             let shard = (index >= 6).then(|| (1, index, package.copy_shard(index).unwrap()));
-            collection.add_reply(Vec::from_iter(shard));
+            assert_eq!(collection.count_reply(shard.as_slice()), index == 8);
+            collection.add_verified(Vec::from_iter(shard));
         }
         let is_complete = Vec::from_iter(collection.into_packages().map(|shards| shards.is_some()));
         assert_eq!(is_complete, [false, true]);

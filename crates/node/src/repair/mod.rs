@@ -11,27 +11,34 @@
 //! | `assignment` | Names each package's repairers |
 //! | `repairer` | Serves the requests of others |
 //! | `queue` | Orders those requests |
+//! | `cache` | Keeps rebuilt packages for later requests |
 //! | `holders` | Downloads the shards for them |
+//! | `downloads` | Adapts the requests of both roles to a slow downlink |
 //! | `collection` | Counts those shards, and rebuilds the packages |
 //!
 //! [`Backlog`] decides which reports may be repaired and which shards are stored.
 
 mod assignment;
+mod cache;
 mod collection;
 mod commits;
+mod downloads;
 mod holders;
 mod queue;
 mod recipient;
 mod repairer;
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 
 use coreguard_network::Endpoint;
-use coreguard_protocol::{ChainView, Epoch, PeerDetails, Public};
+use coreguard_protocol::{ChainView, Epoch, PeerDetails, Public, Slot};
+use coreguard_runtime::{Pool, sleep_approximately};
 use parking_lot::Mutex;
 use tokio::{sync::Notify, time::Instant};
 
 use self::{
+    cache::RebuiltPackages,
+    downloads::Downloads,
     queue::{MAX_QUIET_PERIOD_COUNT, Queue},
     repairer::Waiter,
 };
@@ -41,7 +48,7 @@ use crate::{
     custody::Backlog,
     limits::LoadMonitor,
     supervisor::Supervisor,
-    timing::REPAIR_PEER_PENALTY,
+    timing::{REPAIR_LOW_PRIORITY_DURATION, REPAIR_PEER_PENALTY},
 };
 
 pub struct Repair {
@@ -52,6 +59,10 @@ pub struct Repair {
     settings: Arc<Settings>,
     queue: Mutex<Queue<Waiter>>,
     request_queued: Notify,
+    cache: Mutex<RebuiltPackages>,
+    downloads: Downloads,
+    /// The slots in which each validator was last unreachable. It is asked last for their packages.
+    outages: Mutex<BTreeMap<Public, Range<Slot>>>,
     /// They were late or sent a false shard, and are asked last.
     failed_holders: RecentPeers,
     /// They are asked only for the shards that cannot be rebuilt.
@@ -78,13 +89,25 @@ impl Repair {
             load,
             settings,
             request_queued: Notify::new(),
+            cache: Mutex::default(),
+            downloads: Downloads::default(),
+            outages: Mutex::default(),
             failed_holders: RecentPeers::default(),
             silent_predecessors: RecentPeers::default(),
             unsupporting_peers: RecentPeers::default(),
         });
         supervisor.spawn_service("repair recipient", this.clone().regain_shards());
         supervisor.spawn_service("repairer", this.clone().rebuild_packages());
+        supervisor.spawn_service("repair maintenance", this.clone().run_maintenance());
         this
+    }
+
+    async fn run_maintenance(self: Arc<Self>) {
+        loop {
+            sleep_approximately(self.chain.timing.slot).await;
+            self.cache.lock().expire(Instant::now());
+            self.record_outages();
+        }
     }
 
     /// Custody outlasts the schedule, so the last known epoch stands for all later ones.
@@ -97,6 +120,11 @@ impl Repair {
     fn get_max_queue_delay(&self) -> Duration {
         self.chain.timing.repair_quiet_period * MAX_QUIET_PERIOD_COUNT
     }
+}
+
+/// Returns the pool for the next job of a batch that began at `start_time`.
+fn select_pool(start_time: Instant) -> Pool {
+    if start_time.elapsed() < REPAIR_LOW_PRIORITY_DURATION { Pool::Background } else { Pool::Long }
 }
 
 /// The peers that were inserted during the last `REPAIR_PEER_PENALTY`.

@@ -50,6 +50,8 @@ struct Job {
     waiters: BTreeSet<RequestId>,
     /// The number of distinct senders among `waiters`.
     peer_count: usize,
+    /// Only a new maximum delays the job, so a sender that cancels and repeats its request does not.
+    max_peer_count: usize,
     ready_time: Instant,
     max_ready_time: Instant,
     is_running: bool,
@@ -67,6 +69,8 @@ pub struct Batch {
     pub targets: Vec<RepairTarget>,
     /// The validators that have asked for any of them.
     pub peers: BTreeSet<Public>,
+    /// The one whose request names all of them.
+    pub first_peer: Public,
     pub cost: usize,
 }
 
@@ -84,13 +88,15 @@ impl<T> Queue<T> {
         }
     }
 
-    /// Adds a request for distinct `targets`, unless `peer` has too many. It joins running jobs.
+    /// Adds a request for distinct `targets`, unless `peer` has too many. It joins running jobs. A new
+    /// job waits for at most `max_period_count` quiet periods.
     pub fn insert(
         &mut self,
         now: Instant,
         peer: Public,
         targets: Vec<RepairTarget>,
         is_awaited: bool,
+        max_period_count: u32,
         reply: T,
     ) -> Option<RequestId> {
         if self.requests.range((peer, 0)..=(peer, u64::MAX)).count() >= MAX_REQUESTS_PER_PEER {
@@ -102,12 +108,14 @@ impl<T> Queue<T> {
             let job = self.jobs.entry(target).or_insert_with(|| Job {
                 waiters: BTreeSet::new(),
                 peer_count: 0,
+                max_peer_count: 0,
                 ready_time: now,
-                max_ready_time: now + self.quiet_period * MAX_QUIET_PERIOD_COUNT,
+                max_ready_time: now + self.quiet_period * max_period_count,
                 is_running: false,
             });
-            if !job.has_peer(peer) {
-                job.peer_count += 1;
+            job.peer_count += usize::from(!job.has_peer(peer));
+            if job.peer_count > job.max_peer_count {
+                job.max_peer_count = job.peer_count;
                 job.ready_time = job.max_ready_time.min(now + self.quiet_period);
             }
             job.waiters.insert(id);
@@ -128,6 +136,11 @@ impl<T> Queue<T> {
                 self.jobs.remove(&target);
             }
         }
+    }
+
+    /// Yields the packages that wait or are being rebuilt.
+    pub fn iterate_targets(&self) -> impl Iterator<Item = &RepairTarget> {
+        self.jobs.keys()
     }
 
     /// Returns the time from which [`Self::start_batch`] has a batch.
@@ -179,9 +192,14 @@ impl<T> Queue<T> {
         }
         self.advance_virtual_time(first_peer);
         for (peer, share) in shares {
-            self.charges.insert(peer, self.get_charge(peer) + share.ceil() as u64);
+            self.add_charge(peer, share.ceil() as usize);
         }
-        Some(Batch { targets, peers, cost })
+        Some(Batch { targets, peers, first_peer, cost })
+    }
+
+    /// Counts `cost` against the share of `peer`.
+    pub fn add_charge(&mut self, peer: Public, cost: usize) {
+        self.charges.insert(peer, self.get_charge(peer) + cost as u64);
     }
 
     /// Ends the job of `target`, and returns the requests that wait for it.
@@ -236,6 +254,7 @@ mod tests {
                 [peer; 32].into(),
                 vec![build_target(slot)],
                 is_awaited,
+                MAX_QUIET_PERIOD_COUNT,
                 peer,
             )
         }
@@ -286,6 +305,18 @@ mod tests {
             (harness.now, peer) = (harness.now + QUIET_PERIOD / 2, peer + 1);
         }
         assert_eq!(harness.now - start, QUIET_PERIOD * MAX_QUIET_PERIOD_COUNT);
+    }
+
+    #[test]
+    fn sender_that_repeats_its_request_delays_a_job_once() {
+        let mut harness = Harness::new();
+        harness.request(0, 5, false);
+        for _ in 0..2 {
+            let id = harness.request(1, 5, false).unwrap();
+            harness.now += QUIET_PERIOD / 2;
+            harness.queue.remove(id);
+        }
+        assert_eq!(harness.start_next(), Some(5));
     }
 
     #[test]

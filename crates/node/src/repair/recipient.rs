@@ -1,4 +1,4 @@
-//! Regains this validator's missing shards, newest first, from the cheapest source that has them.
+//! Regains this validator's missing shards from the cheapest source that has them.
 //!
 //! | Source | The network moves | Stream |
 //! |---|---|---|
@@ -6,7 +6,15 @@
 //! | The repairers of the package's group, in turn | R shards, once for all that lack theirs | CE 216 |
 //! | The package's signers, while their caches have it | One shard. It needs no holders. | CE 137 |
 
-use std::{cmp::Reverse, collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    cmp::Reverse,
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
+    time::Duration,
+};
 
 use coreguard_network::get_transfer_time;
 use coreguard_protocol::{
@@ -20,7 +28,7 @@ use coreguard_request::methods::RepairShards;
 use futures::{FutureExt, Stream, StreamExt, future::join, stream};
 use tokio::{
     sync::{Mutex, Semaphore, SemaphorePermit, mpsc},
-    time::timeout,
+    time::Instant,
 };
 
 use super::{Repair, assignment::Group, commits::Committer};
@@ -30,6 +38,8 @@ use crate::{
     timing::{HANDOVER_BATCH_DURATION, REPAIR_SERVICE_TIMEOUT},
 };
 
+/// The order of the shards in one list is fixed, so it takes only about this long at `repair_mbit`.
+const LIST_DURATION: Duration = Duration::from_millis(500);
 const MAX_COPY_LEN: usize = 2 << 20;
 /// The full rate needs a copy to be requested, received and stored within this many durations.
 const CONCURRENT_COPY_COUNT: usize = 12;
@@ -47,6 +57,8 @@ const MAX_TIMEOUT_FACTOR: u32 = 8;
 pub struct Lane {
     is_awaited: bool,
     claims: Claims,
+    /// The number of shards that take `LIST_DURATION`, by the lengths in the last list.
+    list_len: AtomicUsize,
     requested_shards: Semaphore,
     /// Held during a wait for bandwidth, so that the other lane waits for one download at most.
     bandwidth_queue: Mutex<()>,
@@ -60,6 +72,7 @@ impl Lane {
         Self {
             is_awaited,
             claims: Claims::default(),
+            list_len: AtomicUsize::new(1),
             bandwidth_queue: Mutex::default(),
             requested_shards: Semaphore::new(MAX_REQUESTED_SHARD_COUNT),
             open_requests: (0..validator_count).map(|_| Semaphore::new(request_limit)).collect(),
@@ -83,7 +96,7 @@ pub struct Recipient<'a> {
 }
 
 impl Recipient<'_> {
-    /// Regains the shards of each list of at most `MAX_REQUESTED_POSITIONS` in `positions`.
+    /// Regains the shards of each list in `positions`.
     pub async fn run(&self, positions: impl Stream<Item = Vec<ListPosition>> + Send) {
         let (sender, mut receiver) = mpsc::channel(1);
         let sender = &sender;
@@ -97,6 +110,7 @@ impl Recipient<'_> {
         };
         let copies = (positions.then(|positions| self.look_up(positions)))
             .flat_map(|items| stream::iter(self.split_copies(items)))
+            .then(|items| self.repair.load.pace_repair(1).map(|()| items))
             .for_each_concurrent(CONCURRENT_COPY_COUNT, copy);
         let requests = stream::poll_fn(|context| receiver.poll_recv(context))
             .for_each_concurrent(None, |(group, items, permit)| {
@@ -105,30 +119,51 @@ impl Recipient<'_> {
         join(copies.boxed(), requests.boxed()).await;
     }
 
-    /// Claims those of `positions` that are still missing. Those of one group are adjacent.
+    /// Claims those of `positions` that are still missing. The slots keep their order, and the items of
+    /// one group are adjacent.
     async fn look_up(&self, positions: Vec<ListPosition>) -> Vec<Item<'_>> {
+        let slots = positions.iter().map(|position| position.anchor_slot);
+        let slot_ranks = BTreeMap::from_iter(slots.zip(0..));
         let mut claims = BTreeMap::from_iter(
             (positions.into_iter())
                 .filter_map(|position| Some((position, self.lane.claims.try_claim(position)?))),
         );
-        let shards = self.repair.backlog.look_up(claims.keys().copied().collect()).await;
+        let mut shards = Vec::new();
+        for positions in Vec::from_iter(claims.keys().copied()).chunks(MAX_REQUESTED_POSITIONS) {
+            shards.extend(self.repair.backlog.look_up(positions.to_vec()).await);
+        }
         let mut items = Vec::from_iter(shards.into_iter().filter_map(|shard| {
             let target = RepairTarget::from(&shard.guarantee);
             let _claim = claims.remove(&target.position)?;
             Some(Item { shard, target, failure: RepairFailure::Unavailable, _claim })
         }));
-        items.sort_by_cached_key(|item| Reverse(self.get_group(item)));
+        items.sort_by_cached_key(|item| {
+            (slot_ranks[&item.target.position.anchor_slot], Reverse(self.get_group(item)))
+        });
+        if let Some(mean_len) = self.get_total_len(&items).checked_div(items.len()) {
+            let mean_time = get_transfer_time(mean_len, self.repair.settings.repair_mbit.get());
+            let list_len = LIST_DURATION.div_duration_f64(mean_time) as usize;
+            self.lane.list_len.store(list_len.clamp(1, MAX_REQUESTED_POSITIONS), Ordering::Relaxed);
+        }
         items
     }
 
-    /// Splits `items` into the parts that are copied with one request.
+    /// Splits `items` into the parts that are copied with one request. A group that no predecessor is
+    /// asked for stays whole, up to `LIST_DURATION`.
     fn split_copies<'a>(&self, items: Vec<Item<'a>>) -> Vec<Vec<Item<'a>>> {
         let rate_mbit = self.repair.settings.repair_mbit.get();
-        let (mut parts, mut len) = (Vec::<Vec<_>>::new(), 0);
+        let copied_end = self.repair.backlog.get_copied_end();
+        let (mut parts, mut len) = (Vec::<Vec<Item>>::new(), 0);
         for item in items {
-            let is_full =
-                len >= MAX_COPY_LEN || get_transfer_time(len, rate_mbit) >= HANDOVER_BATCH_DURATION;
-            if is_full || parts.is_empty() {
+            let is_full = parts.last().is_none_or(|part| {
+                let duration = get_transfer_time(len, rate_mbit);
+                let may_split = item.target.position.anchor_slot < copied_end
+                    || duration >= LIST_DURATION
+                    || part.last().map(|last| self.get_group(last)) != Some(self.get_group(&item));
+                let is_long = len >= MAX_COPY_LEN || duration >= HANDOVER_BATCH_DURATION;
+                may_split && (is_long || part.len() >= MAX_REQUESTED_POSITIONS)
+            });
+            if is_full {
                 parts.push(Vec::new());
                 len = 0;
             }
@@ -146,7 +181,9 @@ impl Recipient<'_> {
             let item_len = item.target.get_download_len(self.repair.chain.parameters());
             match requests.last_mut() {
                 Some((last_group, items))
-                    if *last_group == group && len + item_len <= MAX_REPAIR_DOWNLOAD_LEN =>
+                    if *last_group == group
+                        && items.len() < MAX_REQUESTED_POSITIONS
+                        && len + item_len <= MAX_REPAIR_DOWNLOAD_LEN =>
                 {
                     items.push(item);
                     len += item_len;
@@ -162,8 +199,7 @@ impl Recipient<'_> {
 
     /// Returns the `items` that no earlier holder of this validator's index has supplied.
     async fn copy_from_predecessors<'a>(&self, mut items: Vec<Item<'a>>) -> Vec<Item<'a>> {
-        let Repair { backlog, load, silent_predecessors, .. } = self.repair;
-        load.pace_background(1).await;
+        let Repair { backlog, silent_predecessors, .. } = self.repair;
         for (peer, anchor_end) in backlog.list_predecessors() {
             let is_silent = silent_predecessors.contains(&peer);
             let is_asked = |item: &mut Item| {
@@ -200,6 +236,8 @@ impl Recipient<'_> {
 
     async fn acquire_bandwidth(&self, items: &[Item<'_>]) {
         let _first = self.lane.bandwidth_queue.lock().await;
+        let peer_count = self.repair.chain.parameters().confirmation_threshold();
+        self.repair.downloads.wait_for_capacity(peer_count).await;
         let bandwidth = self.repair.backlog.get_bandwidth();
         bandwidth.acquire(Beneficiary::Own, self.get_total_len(items)).await;
     }
@@ -225,7 +263,7 @@ impl Recipient<'_> {
         group: Group,
         mut items: Vec<Item<'a>>,
     ) -> Vec<Item<'a>> {
-        let Repair { chain, endpoint, unsupporting_peers, .. } = self.repair;
+        let Repair { chain, downloads, endpoint, unsupporting_peers, .. } = self.repair;
         let epoch = self.repair.get_current_epoch();
         let (mut attempt_count, mut timeout_factor, mut has_tried_locally) = (0, 1, false);
         for repairer in group.iterate_repairers(chain.parameters().validator_count) {
@@ -240,17 +278,17 @@ impl Recipient<'_> {
             }
             let is_local = peer.id.0 == chain.own_key;
             let attempt = self.request_rebuilding((!is_local).then_some((repairer, &peer)), &items);
-            let result = timeout(self.get_attempt_timeout() * timeout_factor, attempt).await;
-            match result {
-                Ok(Ok(replies)) => {
+            let deadline = Instant::now() + self.get_attempt_timeout() * timeout_factor;
+            match downloads.run_request(peer.id.0, deadline, attempt).await {
+                Ok(replies) => {
                     has_tried_locally |= is_local;
                     items = self.store_rebuilt(items, replies, is_local).await;
                 }
-                Ok(Err(error)) if error.0.reason == Reason::Unsupported => {
+                Err(error) if error.0.reason == Reason::Unsupported => {
                     unsupporting_peers.insert(&peer);
                     continue;
                 }
-                Ok(Err(_)) => {}
+                Err(_) if Instant::now() < deadline => {}
                 Err(_) => timeout_factor = MAX_TIMEOUT_FACTOR.min(2 * timeout_factor),
             }
             attempt_count += 1;
@@ -286,7 +324,7 @@ impl Recipient<'_> {
             Some((_, peer)) => {
                 self.repair.request_shards::<RepairShards>(peer, &request, &request.targets).await
             }
-            None => self.repair.wait_for_shards(chain.own_key, request).await,
+            None => Ok(self.repair.wait_for_shards(chain.own_key, request).await?.0),
         }
     }
 
@@ -350,8 +388,9 @@ impl Repair {
             lane: Lane::new(self.chain.parameters().validator_count, is_awaited),
         };
         let (ordinary, awaited) = (create_recipient(false), create_recipient(true));
+        let get_min_len = || ordinary.lane.list_len.load(Ordering::Relaxed);
         let lanes = join(
-            ordinary.run(self.backlog.follow_missing(MAX_REQUESTED_POSITIONS)),
+            ordinary.run(self.backlog.follow_missing(get_min_len)),
             awaited.run(self.backlog.follow_awaited(MAX_REQUESTED_POSITIONS)),
         );
         join(lanes, commits).await;
