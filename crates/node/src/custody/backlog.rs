@@ -2,7 +2,9 @@
 //!
 //! A report may be repaired once its guarantee is stored, unless the ledger has decided against it.
 
-use std::{future::ready, pin::Pin, sync::Arc};
+mod order;
+
+use std::{future::ready, sync::Arc};
 
 use coreguard_coding::Shard;
 use coreguard_network::TrafficClass;
@@ -11,12 +13,11 @@ use coreguard_protocol::{
     messages::{ListPosition, RepairTarget, ShardParts},
 };
 use coreguard_runtime::{Pool, get_approximate_deadline, run_blocking};
-use futures::{
-    Stream, StreamExt,
-    stream::{self, BoxStream, Peekable},
-};
+use futures::{Stream, StreamExt, stream};
 use tokio::time::{Instant, timeout_at};
 
+use self::order::Pass;
+pub(super) use self::order::Survey;
 use super::{
     Bandwidth, Synchronizer, record::decode_guarantee, recoverability::Verdict, transfers::Lookup,
 };
@@ -44,30 +45,12 @@ pub enum RepairFailure {
     InvalidEncoding,
 }
 
-type Positions<'a> = Peekable<BoxStream<'a, ListPosition>>;
-
-/// Returns the first `min_len` of `positions`, with the rest of the last one's slot.
-async fn take_slots(
-    mut positions: Positions<'_>,
-    min_len: usize,
-) -> Option<(Vec<ListPosition>, Positions<'_>)> {
-    let mut list = vec![positions.next().await?];
-    while let slot = list[list.len() - 1].anchor_slot
-        && let is_short = list.len() < min_len
-        && let Some(next) =
-            Pin::new(&mut positions).next_if(|next| is_short || next.anchor_slot == slot).await
-    {
-        list.push(next);
-    }
-    Some((list, positions))
-}
-
 pub struct Backlog(pub Arc<Synchronizer>);
 
 impl Backlog {
-    /// Yields the positions of the missing shards, newest first. A list has
-    /// whole slots, and ends once it has `get_min_len()` positions. When none is left, it yields those that
-    /// are still missing again.
+    /// Yields the positions of the missing shards, by fewest holders and then newest first. A list has
+    /// whole slots, and ends once it has `get_min_len()` positions. When none is left, it yields those
+    /// that are still missing again.
     pub fn follow_missing(
         &self,
         get_min_len: impl Fn() -> usize + Copy + Send + Sync,
@@ -83,14 +66,8 @@ impl Backlog {
                 inventory.refill();
                 Some(get_approximate_deadline(synchronizer.chain.timing.slot / ROUNDS_PER_SLOT))
             });
-            let is_due = |position: &ListPosition| {
-                ready(!synchronizer.transfers.deferred_slots.lock().contains(&position.anchor_slot))
-            };
-            let positions = synchronizer.drain_missing().filter(is_due).boxed().peekable();
-            Some((
-                stream::unfold(positions, move |rest| take_slots(rest, get_min_len())),
-                refill_time,
-            ))
+            let take_slots = move |pass| Pass::take_slots(pass, get_min_len());
+            Some((stream::unfold(Pass::new(synchronizer), take_slots), refill_time))
         });
         rounds.flatten()
     }

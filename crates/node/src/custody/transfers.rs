@@ -12,6 +12,7 @@ use tokio::time::Instant;
 
 use super::{
     Arrival, Origin, Synchronizer,
+    backlog::Survey,
     record::decode_guarantee,
     throughput::{Amount, Throughput},
 };
@@ -26,6 +27,7 @@ pub struct Transfers {
     pub(super) throughput: Mutex<Throughput>,
     /// Repair skips these anchor slots while their guarantees are copied, so that it requests each whole.
     pub(super) deferred_slots: Mutex<BTreeSet<Slot>>,
+    pub(super) survey: Mutex<Survey>,
 }
 
 impl Transfers {

@@ -64,7 +64,7 @@ impl Ledger {
         let peers = &self.handles.peers;
         let (mut rng, mut gaps) = (peers.chain.create_rng("ledger events"), Vec::new());
         let slot_duration = peers.chain.parameters().slot_duration();
-        let mut delay = slot_duration;
+        let (mut delay, mut retry_delay) = (slot_duration, FETCH_DELAY);
         loop {
             let _ = timeout_at(get_approximate_deadline(delay), self.gap_signal.notified()).await;
             if gaps.is_empty() {
@@ -76,7 +76,8 @@ impl Ledger {
             }
             // Each gap has its turn, so all cores advance together and a file has events of one age.
             let batch = gaps.split_off(gaps.len().saturating_sub(MAX_EVENT_QUERIES));
-            let peer = (!batch.is_empty()).then(|| peers.sample(&mut rng).next()).flatten();
+            let is_idle = batch.is_empty();
+            let peer = (!is_idle).then(|| peers.sample(&mut rng).next()).flatten();
             let has_advanced = match peer {
                 Some(peer) => self.fetch_events(store, &peer, batch).await.unwrap_or_else(|error| {
                     tracing::debug!(peer = %peer.id, %error, "cannot fetch the ledger's events");
@@ -84,7 +85,13 @@ impl Ledger {
                 }),
                 None => false,
             };
-            delay = if has_advanced { FETCH_DELAY } else { slot_duration.min(2 * delay) };
+            // After an outage a third of the peers lack the same events, so the first retry is prompt.
+            retry_delay = if has_advanced || is_idle {
+                FETCH_DELAY
+            } else {
+                slot_duration.min(2 * retry_delay)
+            };
+            delay = if is_idle { slot_duration } else { retry_delay };
         }
     }
 

@@ -201,6 +201,39 @@ fn one_lost_reply_does_not_fail_a_batch_with_exactly_r_holders() {
 }
 
 #[test]
+fn older_packages_with_fewer_holders_precede_newer_ones() {
+    let mut config = build_config(12);
+    config.settings.repair_mbit = 1.try_into().unwrap();
+    run_with(config, async |cluster| {
+        let older = miss_packages(cluster, 0..3, 6, 600_000).await;
+        cluster.restart(1..3).await;
+        // They count their missing shards, and regain none.
+        for host in 1..3 {
+            cluster.get_host(host).behavior.lock().rewrite = Some(Box::new(|context, message| {
+                let is_repair = [kind::REPAIR_SHARDS, kind::COPY_SHARDS].contains(&context.kind);
+                (!is_repair || !context.is_initiator).then_some(message)
+            }));
+        }
+        let newer = certify_slots(cluster, 20, 600_000).await;
+        cluster.wait_slots(10).await;
+        for host in 3..12 {
+            cluster.hosts[host].settings.repair_mbit = 100.try_into().unwrap();
+        }
+        cluster.restart((3..12).chain([0])).await;
+        let count_held = |cluster: &Cluster, packages: &[Arc<TestPackage>]| {
+            packages.chunks(1).filter(|each| cluster.has_shards(0, each)).count()
+        };
+        let has_most = |cluster: &Cluster| {
+            let status = cluster.get_host(0).get_status().unwrap();
+            status.restored_bytes as usize >= older.len() * 150_000 * 3 / 2
+        };
+        assert!(cluster.wait_until(40, has_most).await);
+        let counts = (count_held(cluster, &older), count_held(cluster, &newer));
+        assert!(counts.0 > counts.1, "{counts:?} of {} and {}", older.len(), newer.len());
+    });
+}
+
+#[test]
 fn refill_uses_most_of_a_link_that_is_slower_than_repair_mbit() {
     const LINK_MBIT: u32 = 10;
     run_with(build_config(6), async |cluster| {
