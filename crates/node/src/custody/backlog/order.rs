@@ -27,6 +27,8 @@ use crate::{
 const SAMPLED_PEER_COUNT: usize = 16;
 /// At 1,023 validators, a survey is repeated after eight slots.
 const SURVEYS_PER_SWEEP: u32 = 16;
+/// A gap includes unsynced slots. After this many without a missing shard, a queued slot has its turn.
+const MAX_EMPTY_SLOT_COUNT: usize = 64;
 
 /// What a sample of peers has last said about the gaps of this validator.
 #[derive(Default)]
@@ -68,11 +70,15 @@ impl<'a> Pass<'a> {
     }
 
     async fn take_slot(&mut self) -> Option<Vec<ListPosition>> {
-        let find_unvisited = |gap| Some(self.visited_slots.gaps(gap).last()?.end - 1);
-        let shared_slot = self.survey.lock().shared_gaps.iter().find_map(find_unvisited);
-        if let Some(slot) = shared_slot {
+        for _ in 0..MAX_EMPTY_SLOT_COUNT {
+            let find_unvisited = |gap| Some(self.visited_slots.gaps(gap).last()?.end - 1);
+            let shared_slot = self.survey.lock().shared_gaps.iter().find_map(find_unvisited);
+            let Some(slot) = shared_slot else { break };
             self.visited_slots.insert(slot..slot + 1);
-            return Some(self.list_slot(slot).await);
+            let positions = self.list_slot(slot).await;
+            if !positions.is_empty() {
+                return Some(positions);
+            }
         }
         let mut positions = vec![self.queued.next().await?];
         let slot = positions[0].anchor_slot;
