@@ -23,7 +23,7 @@ With `repair-full-count.toml` on 32 machines, af91460f had restored almost no sh
 | Holders that were unreachable in the package's slot are asked last. | Otherwise a third of the requests find nothing. A repairer that was down itself does not know them. | |
 | A recipient requests whole slots, and skips those whose guarantees are being copied. | Each part of a group costs R streams. | Up to half a slot |
 | Up to eight batches of guarantees are copied at once, each from its own peer. | One peer's cold disk supplies about 400 per second, and up to 680 packages arrive. | |
-| The fetch of the ledger's events retries after 200 ms, and then backs off. | It waited a slot after each peer that lacked the events. | Five more requests per gap that nobody fills |
+| The fetch of the ledger's events retries after 200 ms, and then backs off. | It waited a slot after each peer that lacked the events. That is the likely, but unproven, cause of a failure of `reads_and_repair_ask_the_second_of_three_holders` on an intermediate commit. No test fails without this change. | Five more requests per gap that nobody fills |
 
 The other uses of `pace_background` on this path are the search for a damaged guarantee and the copy from signers. Both follow a failure, and still yield without a bound. The one `widen_every` has a limit of 16.
 
@@ -37,7 +37,7 @@ The other uses of `pace_background` on this path are the search for a damaged gu
 | 30 s | 5 ms | 3.6 s | 1.15 | 1.16 |
 | 30 s | 30 ms | 5.7 s | 1.15 | 1.15 |
 
-The excess comes from groups whose first repairer is still down when the first recipients ask. CPU time was not measured: the simulation charges a fixed cost per job.
+With 36 validators that return over 33 s, the streams are 1.02 times the least, and 5.98 times without the cache. The excess in the table comes from groups whose first repairer is still down when the first recipients ask. CPU time was not measured: the simulation charges a fixed cost per job.
 
 ## Options that were not built
 

@@ -397,7 +397,10 @@ impl Synchronizer {
     }
 
     /// Returns the reports in `anchors` without this validator's shard, newest first.
-    async fn list_missing(&self, anchors: Range<Slot>) -> Result<Vec<ListPosition>, RequestError> {
+    pub(super) async fn list_missing(
+        &self,
+        anchors: Range<Slot>,
+    ) -> Result<Vec<ListPosition>, RequestError> {
         let (store, chain) = (self.custody.catalog.store.clone(), self.chain.clone());
         let missing = run_blocking(Pool::Short, move || {
             let own_index = chain.get_own_index();

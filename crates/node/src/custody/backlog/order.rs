@@ -8,7 +8,6 @@ use std::{cmp::Reverse, ops::Range, pin::Pin};
 
 use coreguard_protocol::{Slot, messages::ListPosition};
 use coreguard_request::methods::GetRepairStatus;
-use coreguard_runtime::{Pool, run_blocking};
 use futures::{
     StreamExt,
     future::join_all,
@@ -18,10 +17,7 @@ use parking_lot::Mutex;
 use rangemap::RangeSet;
 use tokio::time::{Instant, timeout};
 
-use crate::{
-    custody::{Synchronizer, catalog::to_list_position},
-    timing::COPY_HEDGE_DELAY,
-};
+use crate::{custody::Synchronizer, timing::COPY_HEDGE_DELAY};
 
 /// A sample of this size misses an outage of a third once in 650 times.
 const SAMPLED_PEER_COUNT: usize = 16;
@@ -75,7 +71,9 @@ impl<'a> Pass<'a> {
             let shared_slot = self.survey.lock().shared_gaps.iter().find_map(find_unvisited);
             let Some(slot) = shared_slot else { break };
             self.visited_slots.insert(slot..slot + 1);
-            let positions = self.list_slot(slot).await;
+            // After an error, the queue yields the slot.
+            let positions =
+                self.synchronizer.list_missing(slot..slot + 1).await.unwrap_or_default();
             if !positions.is_empty() {
                 return Some(positions);
             }
@@ -88,15 +86,6 @@ impl<'a> Pass<'a> {
             positions.push(next);
         }
         Some(positions)
-    }
-
-    /// Returns the reports of `slot` without a shard. After an error, the queue yields them.
-    fn list_slot(&self, slot: Slot) -> impl Future<Output = Vec<ListPosition>> + use<> {
-        let store = self.synchronizer.custody.catalog.store.clone();
-        run_blocking(Pool::Short, move || {
-            let missing = store.list_missing(slot..slot + 1, |_, _| true).unwrap_or_default();
-            missing.into_iter().map(to_list_position).collect()
-        })
     }
 
     /// Asks peers for their gaps, if that is due and this validator has several.
