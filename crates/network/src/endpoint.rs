@@ -241,6 +241,12 @@ impl Endpoint {
         peers.iter().map(|peer| engine.get_peer_state(peer)).collect()
     }
 
+    /// Returns the round-trip time without queues to each of `peers` that is connected.
+    pub fn list_min_round_trips(&self, peers: &[PeerId]) -> Vec<Option<Duration>> {
+        let engine = self.engine.lock();
+        peers.iter().map(|peer| Some(engine.find_path(peer)?.get_min_rtt())).collect()
+    }
+
     /// Returns a number that grows whenever any peer's [`PeerState::is_connected`] or
     /// [`PeerState::is_unreachable`] changes.
     pub fn get_connectivity_version(&self) -> u64 {
@@ -251,7 +257,7 @@ impl Endpoint {
     /// slow uplink to an endpoint that sends to few peers.
     pub fn estimate_rate_mbit(&self, peers: impl IntoIterator<Item = PeerId>) -> u32 {
         let (send_rate_mbit, engine) = (self.get_send_rate_mbit(), self.engine.lock());
-        let rates = peers.into_iter().filter_map(|peer| engine.get_path_rate(&peer));
+        let rates = peers.into_iter().filter_map(|peer| Some(engine.find_path(&peer)?.get_rate()));
         let total_rate = rates.reduce(|total, rate| total + rate);
         total_rate
             .map_or(send_rate_mbit, |rate| send_rate_mbit.min((rate / 125_000.0).ceil() as u32))

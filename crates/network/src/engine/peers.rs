@@ -8,7 +8,7 @@ use std::{
 };
 
 use super::{ConnectionKey, Engine, connection::CloseReason, get_now, peer_table::Peer};
-use crate::{Error, PeerDetails, PeerId, PeerState, Result, Role};
+use crate::{Error, PeerDetails, PeerId, PeerState, Result, Role, congestion::Path};
 
 /// A validator whose connection has ended is dialed again no sooner than this after the last dial.
 const MIN_REDIAL_INTERVAL: Duration = Duration::from_secs(1);
@@ -149,10 +149,10 @@ impl Engine {
         self.peers.get_version()
     }
 
-    /// Returns the bytes per second of the path to `id`, if it is connected and reachable.
-    pub fn get_path_rate(&self, id: &PeerId) -> Option<f64> {
+    /// Returns the path to `id`, if it is connected and reachable.
+    pub fn find_path(&self, id: &PeerId) -> Option<&Path> {
         let peer = self.peers.get(&id.0).filter(|peer| peer.get_state().is_connected)?;
-        Some(self.connections[peer.connection?].path.get_rate())
+        Some(&self.connections[peer.connection?].path)
     }
 
     pub fn get_peer_address(&self, id: &PeerId) -> Option<SocketAddr> {

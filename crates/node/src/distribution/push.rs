@@ -335,8 +335,8 @@ impl<'a> Pusher<'a> {
 
 /// Returns whether a trip by way of `validator` can be worth an aggregator's datagram.
 fn is_distant(endpoint: &Endpoint, validator: &Validator) -> bool {
-    let state = endpoint.get_peer_state(&PeerId(validator.ed25519));
-    state.is_connected && state.rtt > Some(MIN_AGGREGATOR_GAIN)
+    // Busy CPUs lengthen the smoothed round trip, and more datagrams would add to their load.
+    endpoint.list_min_round_trips(&[PeerId(validator.ed25519)])[0] > Some(MIN_AGGREGATOR_GAIN)
 }
 
 async fn finish_push(mut stream: Stream, messages: Vec<Bytes>) -> Result<Assurance, RequestError> {
