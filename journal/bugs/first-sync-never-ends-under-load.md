@@ -14,11 +14,11 @@ The project's own runs of `repair-full-count` and `long-outage` on 32 machines s
 
 **Tests.** `sync/restarts.rs` in the simulation. Without the fix, the comparison of open slots requested 1,500 guarantees for 300 packages. The random simulation now ends with a restart of up to a third on stalled machines, and the testbed checks every restart for the two slots.
 
-`busy_validator_signs_and_assures_within_two_slots_and_copies_each_guarantee_once` still passes without the fix, so no test shows that the first comparison ignores the load. The likely reason is its stall period of 67 ms: six periods are 402 ms, so the load monitor's samples, 400 ms apart, are only 2 ms late. A stall of 64 ms in 71 should give 26 ms, and is untried.
+`busy_validator_signs_and_assures_within_two_slots_and_copies_each_guarantee_once` at first passed without the fix. Its stall period was 67 ms: six periods are 402 ms, so the load monitor's samples, 400 ms apart, were only 2 ms late. With a stall of 64 ms in 71, it fails if the first comparison yields to load.
 
 **Cost.** A busy validator verifies the guarantees of up to two slots at once when it starts. A sync in which most peers are silent is slower, since at most 24 listers time out together.
 
-**Not done.** Guarantors still repeat a push that was refused as `Syncing`. A validator gives that reason also when it has *not* stored the shard, because its clock is unconfirmed, so omitting the retry would turn pushes into repairs. It needs a separate reason, and matters less now that the sync is short. The pace of redials is unchanged.
+`pushes-repeated-in-vain.md`, `restart-polls-are-slow.md` and `short-connections-redialed-slowly.md` continue this.
 
 ## Runs at 1,023 validators
 `scenarios/outage.toml` ran three times in turn with e94e9b63, on an otherwise idle host of 32 CPUs, with a timeout of 420 s that proved too short. One host at full count.
@@ -28,4 +28,4 @@ The project's own runs of `repair-full-count` and `long-outage` on 32 machines s
 | e94e9b63 | 2 of 3 | Both passed, and sent 75 and 81 GB. |
 | 8d0d79b8 | 1 of 3 | It passed, also the check of restarted validators, and sent 38 GB. |
 
-The two interrupted runs of the new code still gave up 204 and 274 packages in slots 39 to 44, and that of e94e9b63 none. So the traffic has halved in one run, but **reliable recovery is not shown, and a regression is not excluded.** `busy_validator_signs_and_assures…` also passes without the fix.
+The two interrupted runs of the new code still gave up 204 and 274 packages in slots 39 to 44, and that of e94e9b63 none. So the traffic has halved in one run, but **reliable recovery is not shown, and a regression is not excluded.**
