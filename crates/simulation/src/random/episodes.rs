@@ -5,10 +5,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use coreguard_client::PackageBuilder;
+use coreguard_network::TrafficClass;
 use coreguard_protocol::{
     Slot, codec,
     messages::{ShareHeader, kind},
 };
+use coreguard_request::{call, methods::GetAssurance};
 use futures::future::join_all;
 use rand::{
     Rng,
@@ -17,7 +19,7 @@ use rand::{
 use tokio::time::sleep;
 
 use super::{MAX_RESYNC_SLOTS, checks, faults::FaultInjector, workload::Workload};
-use crate::{Cluster, FaultyPeer, HostIndex, TestPackage, Violation};
+use crate::{Cluster, FaultyPeer, HostIndex, TestPackage, Violation, get_peer};
 
 /// A read's timeout is 20 slots or more.
 const MAX_SILENT_SLOTS: Slot = 10;
@@ -236,7 +238,7 @@ pub async fn restart_under_load(cluster: &mut Cluster, workload: &mut Workload) 
     cluster.restart(hosts.iter().copied()).await;
     sleep(Duration::from_secs(2)).await;
     cluster.isolate(&[]);
-    let cluster = &*cluster;
+    let (client, cluster) = (cluster.create_client(), &*cluster);
     let check_sync = async |&host: &HostIndex| {
         let node = cluster.get_host(host).node.as_ref().expect("the host has restarted");
         let has_quorum = |_: &Cluster| node.count_connections().live_count >= parameters.quorum();
@@ -249,6 +251,22 @@ pub async fn restart_under_load(cluster: &mut Cluster, workload: &mut Workload) 
         }
     };
     join_all(hosts.iter().map(check_sync)).await;
+    // No guarantor signs a package that is anchored before its start.
+    let _ = cluster.wait_until_signing(MAX_FIRST_SYNC_SLOTS).await;
+    let package = cluster.prepare(0, PackageBuilder::compute(1));
+    let submission = client.submit(&package.signed, Default::default()).await.map(drop);
+    cluster.wait_slots(1).await;
+    // The observer misses the assurances of guarantors and relays, which need no message.
+    for &host in &hosts {
+        let holder = cluster.get_holder(cluster.get_host(host).validator, cluster.get_slot());
+        let (peer, report_hash) = (get_peer(holder), package.report.hash());
+        let reply =
+            call::<GetAssurance>(client.endpoint(), &peer, TrafficClass::Reads, &report_hash);
+        if let (Err(error), true) = (reply.await, holder == host) {
+            let cause = format!("restarted host {host} does not assure: {error}; {submission:?}");
+            cluster.observer.report(Violation::NoProgress(cause));
+        }
+    }
     stalls.abort();
     workload.wait_for_submissions(cluster).await;
 }

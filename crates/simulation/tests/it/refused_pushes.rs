@@ -65,6 +65,26 @@ fn stored_shard_is_not_pushed_again_after_the_quorum() {
 }
 
 #[test]
+fn shard_that_an_unconfirmed_clock_has_refused_is_pushed_again() {
+    run_with(create_config(), async |cluster| {
+        let syncing_hosts = list_non_guarantors(cluster, 0)[..13].to_vec();
+        syncing_hosts.iter().for_each(|&host| cluster.get_host(host).set_clock_offset(5_000));
+        cluster.restart(syncing_hosts.iter().copied()).await;
+        cluster.wait_slots(1).await;
+        let (push_count, package) = (count_pushes(cluster), prepare_small(cluster, 0));
+        let receipt = certify(cluster, &package).await;
+        let has_shard = |host| has_stored_shard(cluster, host, receipt.guarantee());
+        assert!(!syncing_hosts.iter().copied().any(has_shard));
+        syncing_hosts.iter().for_each(|&host| cluster.get_host(host).set_clock_offset(0));
+        sleep(cluster.parameters().slot_duration() * 2).await;
+        assert!(syncing_hosts.iter().copied().all(has_shard));
+        let retry_count = *push_count.lock() - (usize::from(VALIDATOR_COUNT) - 3);
+        let expected_counts = syncing_hosts.len()..=3 * syncing_hosts.len();
+        assert!(expected_counts.contains(&retry_count), "{retry_count} retries");
+    });
+}
+
+#[test]
 fn quorum_that_needs_a_syncing_validator_follows_its_sync() {
     run_with(create_config(), async |cluster| {
         let syncing_hosts = list_non_guarantors(cluster, 0)[..18].to_vec();
