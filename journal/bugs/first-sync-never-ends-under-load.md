@@ -14,7 +14,7 @@ The project's own runs of `repair-full-count` and `long-outage` on 32 machines s
 
 **Tests.** `sync/restarts.rs` in the simulation. Without the fix, the comparison of open slots requested 1,500 guarantees for 300 packages. The random simulation now ends with a restart of up to a third on stalled machines, and the testbed checks every restart for the two slots.
 
-`busy_validator_signs_and_assures_within_two_slots_and_copies_each_guarantee_once` at first passed without the fix. Its stall period was 67 ms: six periods are 402 ms, so the load monitor's samples, 400 ms apart, were only 2 ms late. With a stall of 64 ms in 71, it fails if the first comparison yields to load.
+`busy_validator_signs_and_assures_within_two_slots_and_copies_each_guarantee_once` at first passed without the fix. Its stall period was 67 ms: six periods are 402 ms, so the load monitor's samples, 400 ms apart, were only 2 ms late. With a stall of 64 ms in 71, it fails if the first comparison yields to load. The random simulation now also asks each restarted validator for an assurance. Its first five seeds do not notice a first comparison that yields.
 
 **Cost.** A busy validator verifies the guarantees of up to two slots at once when it starts. A sync in which most peers are silent is slower, since at most 24 listers time out together.
 

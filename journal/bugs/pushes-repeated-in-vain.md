@@ -39,3 +39,15 @@ Two further tests guard against too few retries: a shard that was not stored, an
 | Rounds of floors | See `restart-polls-are-slow.md`. |
 | The owner's repeat of an overdue call | Unchanged. It doubles the pushes to a slow validator, but a call has no acknowledgement that would tell a late one from a lost one. |
 | The ledger's messages | Unchanged. Each is sent up to four times, 150 ms apart or more, whatever the load. |
+
+## On 32 machines
+These are thousands of pushes per slot in `repair-full-count`, one run each. Repair and the ledger changed too, and the machines of the first run were slower.
+
+| Slots | Needed | af91460f | With the fix |
+|---|---|---|---|
+| 7 to 21, with 340 down | 231 | 246 to 274 | 230 to 231 in the slots that were read: 5 to 7, 20 and 21 |
+| 3, just after the crash | 231 | 512 | 561 |
+| 22 to 26, the return | 348 | 394 to 548 | 413 to 574 |
+| 44 to 48, after the loss of 337 disks | 348 | 378 to 548 | 366 to 578 |
+
+So the duplicates of a bare quorum are gone, but **the peaks of a return are not**. In the peak slots the validators also stored 530,000 to 570,000 shards, so those pushes were not refused. They are probably the deferred shards that an unconfirmed clock had refused, and repeats of overdue calls on saturated machines. After the loss of the disks every package still got a receipt, but the median took 6 to 9 s for three slots, while 213,000 handshakes ran.

@@ -20,6 +20,8 @@ The project's own runs of `repair-full-count` on 32 machines showed it. With e94
 | 681 are dead, and four holders are cut off for 2 s | 10.2 s | 5.8 s |
 | The same for 12 s | Not reached, since the test had failed | 13.8 s |
 
+In the next run on 32 machines, the slowest of the 60 reads took 3.6 s. Repair had by then restored most shards, so those reads had more than R holders, and the run does not isolate this fix.
+
 **Cost.** While a download is stalled, its endpoint sends up to 170 probes per second instead of 11.
 
 **Options that were dropped.** Ranking peers by their earlier denials would ask known holders first, but near peers often deny a package that is only moments old, and would then be avoided for imports. A probe for each request to an unreachable peer has no bound under overload.
