@@ -45,7 +45,7 @@ These are thousands of pushes per slot in `repair-full-count`, one run each. Rep
 
 | Slots | Needed | af91460f | With the fix |
 |---|---|---|---|
-| 7 to 21, with 340 down | 231 | 246 to 274 | 230 to 231 in the slots that were read: 5 to 7, 20 and 21 |
+| 7 to 21, with 340 down | 231 | 246 to 274 | 230 to 240 |
 | 3, just after the crash | 231 | 512 | 561 |
 | 22 to 26, the return | 348 | 394 to 548 | 413 to 574 |
 | 44 to 48, after the loss of 337 disks | 348 | 378 to 548 | 366 to 578 |
