@@ -338,3 +338,13 @@ An independent reader, a developer who did not write it, judged that skip by rea
 | a core that refuses packages; an overload outlasts its rotation | 20 small packages against `packages_per_slot = 1`, not 14 of 8 MB against the default | The host had to move 224 MB in 13 s to exceed the budget. On a busy one nothing was refused, and the second test failed. |
 
 A refill of a recoverable package cannot be stopped from outside while its validator counts as working. So both backlogs are instead larger than `repair_mbit = 1` lets a validator fetch within the tests' timeout.
+
+### Three new tests of the CLI
+Two of them failed on two CPUs that it shared with three other networks, on a host with a load above 100. No second reader has judged these changes. Only their setup changed.
+
+| Test | Change | Why |
+|---|---|---|
+| `receipt_and_proof_of_a_retired_roster_…` | A horizon of 40 s, not 4 s. It repeats `proof` until that succeeds. | The schedule ended before the first further record was final, in 2 of 8 runs. In another, the receipt preceded the first block. |
+| `unread_reply_counts_towards_max_gets`, and as a precaution `text_of_an_archive_reaches_no_reply` | They repeat their one put after status 503. | Only four validators had confirmed in time that they were synced. |
+
+Two tests with an earlier setup also failed under such load, and are unchanged: `programs_and_their_errors_are_certified_and_audited` in 3 of 26 runs, and the dashboard's "a core without two guarantors is stalled" once. Overloaded guarantors refused their packages until they expired.
