@@ -33,6 +33,8 @@ Virtual time from submission to certification, in seconds: median, p90 and p99 o
 
 Change 2 was not measured by itself. For change 4, one real leader among 1,023 voters, of which a quarter have just returned, certified 1,346 of 1,360 entries with 70 KB of statements. Before, it certified all with 196 KB (`split_statements.rs`).
 
+On 32 machines, in a second run of `repair-full-count` that also had changes to repair, blocks came every second with 340 down, in round one too. Every receipt was certified, and no block had more than 93 KB of statements.
+
 **Cost.** One ping per voter and block, unless that connection is busy. An entry with scattered holders can wait for a few more blocks.
 
 ## A record could wait for four heights
@@ -42,6 +44,7 @@ The pings made `records_become_final_with_slow_syncs` fail with syncs of 3 s, by
 - A package waits for a listing delay, up to two intervals and one block's rounds. That is 2.65 s in the table, so the goal of 3 s leaves nothing for a starved leader. Only a shorter `block_ms` lowers it, at 11 ms of CPU time per validator and block.
 - Leaders that were pinged just before a crash still cost their timeouts.
 - A starved leader answers pings, and costs what it did.
+- **On saturated machines the ledger still stalls.** In that run, three blocks after the mass returns took 5, 5 and 13 rounds, or 40, 44 and 89 s. The last ended when the load did. The cause was not traced. Timeouts grow by only 0.5 s per round and start again at each height, and the next item may add to it.
 - A voter that lacks listed entries fetches 102 bytes for each from the leader. After a long stall that is up to 400 KB for each of 340 returned voters.
 
 ## Not built

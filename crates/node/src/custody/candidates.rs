@@ -5,6 +5,9 @@
 //! if more than a third hold it, of which one is correct, and only within its group's quota. A
 //! client's receipt lifts the quota: a third are correct and have assured it within theirs. A pending
 //! report stays a candidate while it is stored but unclaimed.
+//!
+//! Faulty leaders can invent pending entries. Candidates are polled in the order in which they become
+//! due, so a real one waits only for earlier ones, which the ledger drops meanwhile.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -29,8 +32,9 @@ use super::{
 };
 use crate::request::RequestError;
 
-/// Further ones are found again by the sweep of the events, or certified without this validator.
-const MAX_CANDIDATE_COUNT: usize = 65_536;
+/// The most candidates that only a listing has shown. A further one is of an open slot, which is
+/// incomplete anyway, and gets an event by its closure. The ledger's state bounds those with an event.
+const MAX_LISTED_COUNT: usize = 65_536;
 /// The delay between the polls for one candidate doubles from one slot to this many.
 const MAX_RETRY_SLOTS: Slot = 16;
 /// Faulty leaders can add candidates to every block. So a poll that admits none is followed by a pause
@@ -45,22 +49,36 @@ struct Table {
     entries: BTreeMap<Entry, Candidate>,
     /// The number of `entries` with each key.
     key_counts: BTreeMap<GuaranteeKey, usize>,
-    /// The first anchor slot of a candidate that did not fit.
-    overflow_start: Option<Slot>,
+    /// The number of `entries` without an event.
+    listed_count: usize,
 }
 
-#[derive(Default)]
 struct Candidate {
     /// The event that has left it pending, unless a listing has shown it.
     event_index: Option<u64>,
-    /// `None` before its first poll.
-    retry: Option<(Instant, Slot)>,
+    /// The time of its next poll.
+    due_time: Instant,
+    /// The slots between its last poll and the next, or zero before the first.
+    delay_slots: Slot,
     /// Whether its group's quota has refused it although a predecessor holds it.
     is_over_quota: bool,
     /// Whether its slot is complete without it, because two thirds deny it or the quota refuses it.
     is_dispensable: bool,
     /// Whether a client has shown its receipt.
     has_receipt: bool,
+}
+
+impl Candidate {
+    fn new(event_index: Option<u64>) -> Self {
+        Self {
+            event_index,
+            due_time: Instant::now(),
+            delay_slots: 0,
+            is_over_quota: false,
+            is_dispensable: false,
+            has_receipt: false,
+        }
+    }
 }
 
 fn list_keys(entry: &Entry) -> [GuaranteeKey; 3] {
@@ -83,8 +101,7 @@ impl Candidates {
         let Some(candidate) = table.entries.get_mut(entry) else { return false };
         // Only the first offer makes it due, because each poll costs a request to most validators.
         if !candidate.has_receipt {
-            let event_index = candidate.event_index;
-            *candidate = Candidate { event_index, has_receipt: true, ..Candidate::default() };
+            *candidate = Candidate { has_receipt: true, ..Candidate::new(candidate.event_index) };
         }
         true
     }
@@ -93,8 +110,7 @@ impl Candidates {
         self.0.lock().entries.get(entry).is_some_and(|candidate| candidate.has_receipt)
     }
 
-    /// Returns whether `position` is a candidate that the quota has not refused, or may be one that did
-    /// not fit.
+    /// Returns whether `position` is a candidate that the quota has not refused.
     pub(super) fn is_within_quota(&self, position: ListPosition) -> bool {
         let table = self.0.lock();
         let is_match = |(entry, each): (&Entry, &Candidate)| {
@@ -102,14 +118,13 @@ impl Candidates {
         };
         table.key_counts.contains_key(&GuaranteeKey::Report(position.report_hash))
             && table.entries.iter().any(is_match)
-            || table.overflow_start.is_some_and(|start| start <= position.anchor_slot)
     }
 
     /// Returns the first anchor slot with a candidate that may still have to be stored.
     pub(super) fn find_first_needed(&self) -> Option<Slot> {
         let table = self.0.lock();
         let needed = table.entries.iter().filter(|(_, each)| !each.is_dispensable);
-        needed.map(|(entry, _)| entry.anchor_slot).chain(table.overflow_start).min()
+        needed.map(|(entry, _)| entry.anchor_slot).min()
     }
 
     pub(super) fn list_sources(&self) -> Vec<(Entry, Option<u64>)> {
@@ -117,33 +132,36 @@ impl Candidates {
     }
 
     pub(super) fn insert(&self, entry: Entry, event_index: Option<u64>) {
-        let Table { entries, key_counts, overflow_start } = &mut *self.0.lock();
+        let Table { entries, key_counts, listed_count, .. } = &mut *self.0.lock();
         if let Some(candidate) = entries.get_mut(&entry) {
+            *listed_count -= usize::from(candidate.event_index.is_none() && event_index.is_some());
             candidate.event_index = event_index.or(candidate.event_index);
-        } else if entries.len() < MAX_CANDIDATE_COUNT {
-            entries.insert(entry, Candidate { event_index, ..Candidate::default() });
+        } else if event_index.is_some() || *listed_count < MAX_LISTED_COUNT {
+            entries.insert(entry, Candidate::new(event_index));
+            *listed_count += usize::from(event_index.is_none());
             list_keys(&entry).into_iter().for_each(|key| *key_counts.entry(key).or_default() += 1);
-        } else {
-            *overflow_start = overflow_start.iter().copied().chain([entry.anchor_slot]).min();
         }
     }
 
     pub(super) fn remove(&self, entry: &Entry) {
-        let Table { entries, key_counts, .. } = &mut *self.0.lock();
-        for key in entries.remove(entry).into_iter().flat_map(|_| list_keys(entry)) {
+        let Table { entries, key_counts, listed_count, .. } = &mut *self.0.lock();
+        let Some(candidate) = entries.remove(entry) else { return };
+        *listed_count -= usize::from(candidate.event_index.is_none());
+        for key in list_keys(entry) {
             if let Some(count) = key_counts.remove(&key).filter(|&count| count > 1) {
                 key_counts.insert(key, count - 1);
             }
         }
     }
 
-    /// Returns as many of the most overdue candidates as one poll covers.
+    /// Returns as many due candidates as one poll covers: those with a receipt, and then the most overdue.
     fn select_due(&self) -> Vec<Entry> {
-        let (table, now) = (self.0.lock(), Some(Instant::now()));
-        let due_times =
-            table.entries.iter().map(|(&entry, each)| (each.retry.map(|(time, _)| time), entry));
-        let due = BTreeSet::from_iter(due_times.filter(|&(time, _)| time <= now));
-        due.into_iter().take(MAX_REQUESTED_POSITIONS).map(|(_, entry)| entry).collect()
+        let (table, now) = (self.0.lock(), Instant::now());
+        let due = table.entries.iter().filter(|(_, each)| each.due_time <= now);
+        let due = BTreeSet::from_iter(
+            due.map(|(&entry, each)| (!each.has_receipt, each.due_time, entry)),
+        );
+        due.into_iter().take(MAX_REQUESTED_POSITIONS).map(|(.., entry)| entry).collect()
     }
 
     fn defer(
@@ -156,9 +174,8 @@ impl Candidates {
         if let Some(candidate) = self.0.lock().entries.get_mut(entry) {
             candidate.is_over_quota |= is_over_quota;
             candidate.is_dispensable = is_dispensable;
-            let retry = &mut candidate.retry;
-            let delay_slots = retry.map_or(1, |(_, slots)| MAX_RETRY_SLOTS.min(2 * slots));
-            *retry = Some((Instant::now() + slot_duration * delay_slots, delay_slots));
+            candidate.delay_slots = (2 * candidate.delay_slots).clamp(1, MAX_RETRY_SLOTS);
+            candidate.due_time = Instant::now() + slot_duration * candidate.delay_slots;
         }
     }
 }
@@ -421,5 +438,55 @@ impl Synchronizer {
             Ok(selected)
         })
         .await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SLOT_DURATION: Duration = Duration::from_secs(6);
+
+    fn create_entry(core: u16, anchor_slot: Slot, number: usize) -> Entry {
+        let mut report_hash = [0; 32];
+        report_hash[..8].copy_from_slice(&(number as u64).to_le_bytes());
+        Entry { core, anchor_slot, report_hash, ..Entry::default() }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn later_candidates_delay_neither_the_first_poll_nor_a_retry() {
+        let (candidates, real_entry) = (Candidates::default(), create_entry(1, 0, 0));
+        candidates.insert(real_entry, Some(0));
+        let mut poll_count = 0;
+        for slot in 1..10 {
+            sleep(SLOT_DURATION).await;
+            for number in 0..MAX_REQUESTED_POSITIONS {
+                candidates.insert(create_entry(0, slot, number), Some(1));
+            }
+            for entry in candidates.select_due() {
+                poll_count += usize::from(entry == real_entry);
+                candidates.defer(&entry, SLOT_DURATION, false, false);
+            }
+        }
+        assert!(poll_count >= 2, "the entry was polled {poll_count} times");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn full_table_omits_no_pending_entry_and_leaves_no_trace() {
+        let (candidates, pending_entry) = (Candidates::default(), create_entry(1, 5, 0));
+        (0..=MAX_LISTED_COUNT)
+            .for_each(|number| candidates.insert(create_entry(0, 1, number), None));
+        candidates.insert(pending_entry, Some(7));
+        let sources = candidates.list_sources();
+        assert_eq!(
+            (sources.len(), sources.last()),
+            (MAX_LISTED_COUNT + 1, Some(&(pending_entry, Some(7))))
+        );
+
+        sources.iter().for_each(|(entry, _)| candidates.remove(entry));
+        assert_eq!(candidates.find_first_needed(), None);
+        assert!(!candidates.is_within_quota(get_position(&pending_entry)));
+        candidates.insert(pending_entry, None);
+        assert_eq!(candidates.find_first_needed(), Some(5));
     }
 }

@@ -1,5 +1,7 @@
 //! The time that blocks of the ledger take with a leader that is dead, starved or silent, or with loss.
 
+#![allow(clippy::unwrap_used, reason = "a panic fails the test")]
+
 use std::time::Duration;
 
 use coreguard_client::SubmitOptions;
