@@ -14,11 +14,12 @@ An independent tester of the core found it with mocks that lead their own rounds
 - It lists a forwarded entry only if its slot is settled, and only while the core's due entries fit in the block. Correct voters forward no other.
 - Candidates are polled in the order in which they became due, and one with a receipt first. So a real one waits only for earlier ones, which the ledger drops meanwhile.
 - No candidate with an event is omitted, since the ledger's state bounds them. The limit remains for those of listings. Their slots are open, and so incomplete anyway, which made the mark of the overflow needless.
+- A validator is among the `incomplete_validators` until it has polled each candidate from before its start once.
 
-**Cost.** A pending entry that the leader lacks waits for a leader that holds it, or for its slot's settlement. Candidates can take about as much memory as the ledger's pending entries.
+**Cost.** A pending entry that the leader lacks waits for a leader that holds it, or for its slot's settlement. Candidates can take about as much memory as the ledger's pending entries. Liars can keep a restarted validator incomplete until their earlier entries are dropped.
 
 **What remains.** A core keeps at most its share of 2^20 pending entries of closed slots, which is 3,075 at 1,023 validators, and the oldest are never decided or repaired. By calculation, 340 liars that all flood one core have about 2,200 pending there with the default times, and more with shorter blocks or longer slots. A real entry is exposed only if it still lacks 683 holders that say so when its slot has closed. Removing that limit changes which blocks are valid.
 
-**Tests.** `invented_entries_neither_delay_a_held_one_nor_accumulate` and `forwarded_entries_of_unsettled_slots_are_not_listed` fail without the fix. The tests of `custody/candidates.rs` cover the order and the overflow, and were not run against the old code. The system test passed once. So did `listing/test_one_lying_voter_stops_listing.py`, whose entries leaders now ignore. By reading, `list` still fails while an invented entry is pending in a closed slot, but two floods by lying leaders did not show that. The tester's draft for the loss of data was not run.
+**Tests.** `invented_entries_neither_delay_a_held_one_nor_accumulate` and `forwarded_entries_of_unsettled_slots_are_not_listed` fail without the fix. The three tests of `custody/candidates.rs` cover the order, the overflow and the backlog, and were not run against the old code. The system test passed once. So did `listing/test_one_lying_voter_stops_listing.py`, whose entries leaders now ignore. By reading, `list` still fails while an invented entry is pending in a closed slot, but two floods by lying leaders did not show that. The tester's draft for the loss of data was not run.
 
 **A changed test.** `invented_entry_does_not_list_the_package_of_another_core` had a voter forward its invented entry before the slot was settled, which leaders now ignore. Half of the validators now claim it instead. Its assertions are unchanged.

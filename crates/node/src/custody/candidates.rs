@@ -51,6 +51,8 @@ struct Table {
     key_counts: BTreeMap<GuaranteeKey, usize>,
     /// The number of `entries` without an event.
     listed_count: usize,
+    /// The slot in which this process has started, once that is known.
+    start_slot: Option<Slot>,
 }
 
 struct Candidate {
@@ -125,6 +127,17 @@ impl Candidates {
         let table = self.0.lock();
         let needed = table.entries.iter().filter(|(_, each)| !each.is_dispensable);
         needed.map(|(entry, _)| entry.anchor_slot).min()
+    }
+
+    /// Returns whether a candidate from before this process's start has not had its first poll. An
+    /// earlier disk may have had its shard. Faulty leaders can add none once those slots are closed.
+    pub(super) fn has_unpolled_backlog(&self) -> bool {
+        let table = self.0.lock();
+        let start_slot = table.start_slot.unwrap_or(Slot::MAX);
+        table
+            .entries
+            .iter()
+            .any(|(entry, each)| each.delay_slots == 0 && entry.anchor_slot <= start_slot)
     }
 
     pub(super) fn list_sources(&self) -> Vec<(Entry, Option<u64>)> {
@@ -216,7 +229,9 @@ impl Tally {
 
 impl Synchronizer {
     pub(super) async fn follow_candidates(self: Arc<Self>) {
-        let candidates = &self.custody.candidates;
+        let (candidates, start_slot) =
+            (&self.custody.candidates, self.wait_for_agreed_slot().await);
+        candidates.0.lock().start_slot = Some(start_slot);
         loop {
             sleep_approximately(self.chain.parameters().slot_duration() / 4).await;
             let due = candidates.select_due();
@@ -488,5 +503,16 @@ mod tests {
         assert!(!candidates.is_within_quota(get_position(&pending_entry)));
         candidates.insert(pending_entry, None);
         assert_eq!(candidates.find_first_needed(), Some(5));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_unpolled_candidates_from_before_the_start_are_a_backlog() {
+        let (candidates, old_entry) = (Candidates::default(), create_entry(0, 5, 0));
+        candidates.0.lock().start_slot = Some(5);
+        candidates.insert(old_entry, Some(0));
+        candidates.insert(create_entry(0, 6, 0), Some(1));
+        assert!(candidates.has_unpolled_backlog());
+        candidates.defer(&old_entry, SLOT_DURATION, false, false);
+        assert!(!candidates.has_unpolled_backlog());
     }
 }

@@ -215,6 +215,7 @@ impl Synchronizer {
         let (closed_end, synced_start) =
             (progress.get_closed_end(), progress.get_first_synced_anchor(slot));
         let first_needed = self.custody.candidates.find_first_needed().unwrap_or(Slot::MAX);
+        let min_unsynced_count = Slot::from(self.custody.candidates.has_unpolled_backlog());
         let summary = self.inventory.state.lock().summary;
         let unsynced_end = summary.map_or(Slot::MAX, |_| synced_start).min(slot.saturating_add(1));
         let summary = summary.unwrap_or_default();
@@ -222,7 +223,7 @@ impl Synchronizer {
             complete_anchor_end: (closed_end.min(first_needed))
                 .max(self.chain.get_retained_start())
                 .min(summary.first_missing_anchor),
-            unsynced_slot_count: unsynced_end.saturating_sub(oldest_anchor),
+            unsynced_slot_count: unsynced_end.saturating_sub(oldest_anchor).max(min_unsynced_count),
             missing_shard_count: summary.missing_count as u64,
             unrecoverable_shard_count: summary.unrecoverable_count as u64,
             is_disk_failing: self.custody.catalog.get_stats().is_failing,

@@ -9,9 +9,9 @@
 //! The history is *complete* up to a slot if that slot is closed, and it has all events and all
 //! recoverable shards of certified reports before it. A pending report that it lacks limits that
 //! slot, unless two thirds deny the report or its group is over the quota. A successor's denial
-//! counts only with that of any predecessor that is still needed. No uncertified report puts a
-//! validator among the `incomplete_validators`. Until it is synced, it answers `NotSynced` and
-//! never calls a package unknown.
+//! counts only with that of any predecessor that is still needed. An uncertified report puts a
+//! validator among the `incomplete_validators` only if it precedes its start, and only until its first
+//! poll. Until it is synced, it answers `NotSynced` and never calls a package unknown.
 
 use std::ops::Range;
 
