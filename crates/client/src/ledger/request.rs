@@ -176,13 +176,16 @@ impl Client {
         }
     }
 
-    /// Returns the preferred validator, the bootstrap peers, and then the others in random order.
+    /// Returns the preferred validator, the bootstrap peers, and then the others in random order. Until
+    /// one is preferred, a connected one is first, since any other may be down.
     fn order_peers(&self, present: &Epoch) -> Vec<PeerDetails> {
         let mut validators =
             Vec::from_iter(present.roster().validators.iter().map(Validator::to_peer));
         self.shuffle(&mut validators);
-        let preferred = self.ledger.get_preferred_peer().into_iter();
-        let peers = preferred.chain(self.bootstrap_peers.iter().cloned()).chain(validators);
+        let peers = self.bootstrap_peers.iter().cloned().chain(validators);
+        let is_connected = |peer: &PeerDetails| self.endpoint.get_peer_state(&peer.id).is_connected;
+        let first = self.ledger.get_preferred_peer().or_else(|| peers.clone().find(is_connected));
+        let peers = first.into_iter().chain(peers);
         let mut listed = BTreeSet::new();
         Vec::from_iter(peers.filter(|peer| listed.insert(peer.id.0)))
     }

@@ -133,6 +133,24 @@ fn silent_third_delays_a_large_read_by_any_key_by_few_hedge_delays() {
     check_reads_with_a_silent_third(200_000);
 }
 
+/// The steps of `coreguard fetch file --segments-root`, whose check of certification reads the ledger.
+#[test]
+fn silent_quarter_does_not_delay_the_first_ledger_read_of_a_client() {
+    run_with(ClusterConfig::new(1, 12), async |cluster| {
+        let package = cluster.prepare(0, PackageBuilder::publish("file".into()));
+        let root = certify(cluster, &package).await.guarantee().segments_root();
+        cluster.wait_slots(3).await;
+        let readers = [(); 16].map(|()| cluster.create_client());
+        cluster.isolate(&[0, 1, 2]);
+        for reader in readers {
+            let start = Instant::now();
+            let guarantee = reader.find_file_guarantee(root).await.unwrap();
+            assert_eq!(reader.check_certified(&[guarantee]).await.unwrap(), [Some(true)]);
+            assert!(start.elapsed() < Duration::from_millis(450), "{:?}", start.elapsed());
+        }
+    });
+}
+
 #[test]
 fn status_lists_a_silent_third_within_a_second() {
     run_with(ClusterConfig::new(1, 12), async |cluster| {
