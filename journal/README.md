@@ -28,6 +28,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Announced addresses](announced-addresses.md)
 - [Operations](operations.md)
 - [Reports that repeat another package's keys](repeated-keys.md)
+- [Imports by package hash](imports-by-hash.md)
 - [Mappings that nobody verified](false-mappings.md)
 - [Checking the ledger's rules](ledger-model.md)
 - [The ledger's gate](ledger-gate.md)

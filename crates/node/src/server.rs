@@ -77,9 +77,10 @@ impl Server {
     pub async fn serve(self: Arc<Self>, endpoint: Endpoint, supervisor: Supervisor) {
         let (chain, assurer) = (self.chain.clone(), self.assurer.clone());
         let calls = CallServer::new(chain, endpoint.clone(), assurer, self.aggregator.clone());
-        let ledger = self.ledger.clone();
+        let server = self.clone();
         let handle_other = move |call: IncomingCall| match call.kind {
-            kind::LEDGER => ledger.handle_call(call),
+            kind::LEDGER => server.ledger.handle_call(call),
+            kind::FIND_GUARANTEES => server.reads.handle_guarantee_call(call),
             _ => call.refuse(Refusal::from(Reason::Unsupported).to_stream_code()),
         };
         supervisor.spawn("calls", calls.serve(handle_other));

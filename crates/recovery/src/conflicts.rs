@@ -11,7 +11,7 @@
 //!
 //! | Key | Enough answers |
 //! |---|---|
-//! | Package hash | Two thirds of the validators, which include an honest holder of every certified report. A validator may instead ask a random sample that misses every honest holder with a probability below 2^-40. |
+//! | Package hash | Two thirds of the validators, which include an honest holder of every certified report. A validator may instead ask a random sample that misses every honest holder with a probability below 2^-40, and asks nobody once the ledger has closed the slot and it stores every certified or pending report of the hash. |
 //! | Segments root | More than a third returned the report, or at least 16 and twice as many as have yet to answer |
 //!
 //! So that reads continue when fewer than two thirds answer, a reader then accepts a sole report

@@ -10,8 +10,10 @@ use coreguard_protocol::{
 use coreguard_refine::is_report_of;
 use coreguard_request::gather::BACKOFF;
 use coreguard_runtime::{Pool, run_blocking};
-use futures::future::try_join_all;
-use rand::seq::SliceRandom;
+use futures::{
+    FutureExt,
+    future::{Either, join_all, select, try_join_all},
+};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::{
@@ -35,8 +37,8 @@ pub(crate) const CONFLICT_TIMEOUT: Duration = Duration::from_secs(60);
 
 impl Recovery {
     /// Returns the verified guarantees that match each of `keys`; none means that the key is
-    /// unknown. It takes a round trip for a key that is not stored locally, two for the hash of a
-    /// package that was not refined locally, and a second for an unknown key.
+    /// unknown. It takes a round trip for a key that is not stored locally, one more for the hash of
+    /// a package that was not refined locally, and a second for an unknown key.
     ///
     /// A segments root may have more guarantees than the few that are returned. A package hash has
     /// several only if it is disputed: see [`Self::authenticate_reports`].
@@ -156,7 +158,19 @@ impl Recovery {
         if searches.iter().all(Search::is_resolved) {
             return Ok(());
         }
-        self.search_peers(searches, class).await
+        // The package will authenticate a stored report, unless the poll finds another.
+        let mut prefetches = Vec::new();
+        for search in searches.iter().filter(|each| each.has_retained && each.needs_honest_holder())
+        {
+            if let [sole] = &search.guarantees[..] {
+                let options = FetchOptions { source: Source::Any, class, timeout: TIMEOUT };
+                prefetches.push(self.prefetch_package(sole.clone(), options).boxed());
+            }
+        }
+        match select(self.search_peers(searches, class).boxed(), join_all(prefetches)).await {
+            Either::Left((result, _)) => result,
+            Either::Right((_, search)) => search.await,
+        }
     }
 
     async fn search_locally(&self, searches: &mut [Search]) {
@@ -165,16 +179,26 @@ impl Recovery {
         // See `journal/overload-feedback.md`.
         let is_complete = local.is_synced() || !local.get_queueing_delay().is_zero();
         let keys = get_unresolved_keys(searches);
-        let find = move |(position, key)| (position, local.find_guarantees(key));
+        // The slot is read first, because it may advance past a report that is stored meanwhile.
+        let find = move |(position, key)| {
+            let complete_end = match key {
+                GuaranteeKey::Package(hash) => local.get_complete_end(hash),
+                _ => 0,
+            };
+            (position, complete_end, local.find_guarantees(key))
+        };
         let job = move || keys.into_iter().map(find).collect::<Vec<_>>();
-        for (position, guarantees) in run_blocking(Pool::Short, job).await {
+        for (position, complete_end, guarantees) in run_blocking(Pool::Short, job).await {
             let search: &mut Search = &mut searches[position];
             // A synced store can lack the last few slots. For a root that costs a retry, but for a
-            // package hash it could give a false mapping.
+            // package hash it could give a false mapping. All reports of one package have its anchor.
             let is_root = matches!(search.key, GuaranteeKey::SegmentsRoot(_));
             search.is_corroborated |= match is_root {
                 true => is_complete && !guarantees.is_empty(),
-                false => guarantees.iter().any(|found| self.has_computed_mapping(found)),
+                false => guarantees.iter().any(|found| {
+                    self.has_computed_mapping(found)
+                        || found.anchor_slot() < complete_end && !self.may_be_expired(found)
+                }),
             };
             guarantees.into_iter().for_each(|found| self.add_found(search, found));
         }
@@ -198,18 +222,20 @@ impl Recovery {
             self.rank_validators(&*self.get_latest_epoch()?, 0..parameters.validator_count);
         holders.retain(|holder| holder.id != self.inner.endpoint.local_id());
         // A client asks every validator for a package hash. An import cannot afford that.
-        let is_random =
-            self.inner.local.is_some() && searches.iter().any(Search::needs_honest_holder);
-        if is_random {
-            holders.shuffle(&mut self.inner.state.lock().rng);
+        if self.inner.local.is_some() && searches.iter().any(Search::needs_honest_holder) {
+            self.poll_sample(searches, holders.clone(), class, started_at + TIMEOUT)
+                .boxed()
+                .await?;
+            if searches.iter().all(Search::is_resolved) {
+                return Ok(());
+            }
         }
         let is_settled = |search: &Search| self.is_settled(search);
-        let (settle_time, deadline) = (started_at + UNKNOWN_DELAY, started_at + TIMEOUT);
+        let (settle_time, deadline) = (started_at + UNKNOWN_DELAY, Instant::now() + TIMEOUT);
         // Faulty peers can deny first, so a poll waits for twice the required answers.
         let max_answer_count = 2 * self.count_required_answers();
         let create_options = |max_answer_count| PollOptions {
             class,
-            is_random,
             max_answer_count,
             min_answer_count: 0,
             settle_time: Instant::now() + UNKNOWN_DELAY,
@@ -249,8 +275,7 @@ impl Recovery {
         if !searches.iter().all(is_settled) {
             let holders = self.fetch_former_holders().await?;
             let deadline = Instant::now() + TIMEOUT;
-            let options =
-                PollOptions { is_random: false, deadline, ..create_options(max_answer_count) };
+            let options = PollOptions { deadline, ..create_options(max_answer_count) };
             let responders = Vec::from_iter(searches.iter().map(|each| each.responders.clone()));
             self.poll_peers(searches, holders, options).await;
             // A replaced key can supply a guarantee, but its denial binds nobody.

@@ -28,6 +28,7 @@ mod recovery;
 mod resolver;
 mod responses;
 mod sample;
+mod sample_poll;
 mod schedule;
 mod search;
 mod segments;

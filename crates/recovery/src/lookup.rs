@@ -23,29 +23,45 @@ use crate::{
     gather::get_round_trip_percentile,
     peers::Holder,
     responses::DIALED_SAMPLE_SIZE,
-    sample::count_required_answers,
     search::{MIN_ROOT_SAMPLE_SIZE, Search, Thresholds, get_unresolved_keys},
 };
 
 /// With a third of the validators down, one of these answers 26 times in 27.
 const MIN_SAMPLE_SIZE: usize = 3;
-/// A validator first asks this many random peers for a package hash. Of 1,023, 9 may be silent.
-const FIRST_RANDOM_SAMPLE_SIZE: usize = 128;
 /// A random sample must hear from distant regions too, but not from slow validators.
-const ROUND_TRIP_PERCENTILE: usize = 83;
+pub(crate) const ROUND_TRIP_PERCENTILE: usize = 83;
 /// The usual length of a guarantee.
-const LOOKUP_LEN: usize = 600;
+pub(crate) const LOOKUP_LEN: usize = 600;
 /// The rest of a longer reply is not read. Other peers are asked for those keys.
 const MAX_REPLY_LEN: usize = 1 << 20;
 
-type Lookups = Vec<(usize, GuaranteeLookup)>;
+pub(crate) type Lookups = Vec<(usize, GuaranteeLookup)>;
+
+/// Tells silent peers from a slow network, in which replies keep arriving.
+pub(crate) struct ReplyClock {
+    started_at: Instant,
+    last_reply_time: Instant,
+}
+
+impl ReplyClock {
+    pub fn start() -> Self {
+        Self { started_at: Instant::now(), last_reply_time: Instant::now() }
+    }
+
+    pub fn record_reply(&mut self) {
+        self.last_reply_time = Instant::now();
+    }
+
+    /// Returns when the pending requests will have taken twice as long as the last reply.
+    pub fn get_silence_time(&self) -> Instant {
+        self.last_reply_time + (self.last_reply_time - self.started_at)
+    }
+}
 
 /// The limits of one poll.
 #[derive(Clone, Copy)]
 pub(crate) struct PollOptions {
     pub class: TrafficClass,
-    /// Whether the peers are in random order, so that a sample can stand for all.
-    pub is_random: bool,
     /// The poll ends for a key that this many validators, or two thirds, have answered without a
     /// retained guarantee.
     pub max_answer_count: usize,
@@ -62,9 +78,8 @@ struct Poll<'a> {
     options: PollOptions,
     peer_count: usize,
     sample_size: usize,
-    /// The answers that include an honest holder of every certified report.
-    required_answer_count: usize,
     reply_count: usize,
+    clock: ReplyClock,
 }
 
 impl Recovery {
@@ -80,7 +95,6 @@ impl Recovery {
         let get_sample_size = |search: &Search| match search.key {
             _ if search.is_corroborated && is_connected => MIN_SAMPLE_SIZE,
             _ if search.is_corroborated => DIALED_SAMPLE_SIZE,
-            GuaranteeKey::Package(_) if options.is_random => FIRST_RANDOM_SAMPLE_SIZE,
             GuaranteeKey::Package(_) => holders.len(),
             // Enough answer even if a third is silent.
             _ => MIN_ROOT_SAMPLE_SIZE * 3 / 2,
@@ -92,11 +106,10 @@ impl Recovery {
             searches,
             options,
             peer_count: holders.len(),
-            sample_size: 0,
-            required_answer_count: 0,
+            sample_size: sample_size.min(holders.len()),
             reply_count: 0,
+            clock: ReplyClock::start(),
         };
-        poll.set_sample_size(sample_size);
         let round_trip =
             get_round_trip_percentile(&holders[..poll.sample_size], ROUND_TRIP_PERCENTILE);
         let mut candidates = self.plan(holders, Policy::Staggered, poll.sample_size, reply_len);
@@ -189,15 +202,6 @@ impl Recovery {
 }
 
 impl Poll<'_> {
-    fn set_sample_size(&mut self, sample_size: usize) {
-        let parameters = self.recovery.parameters();
-        self.sample_size = sample_size.min(self.peer_count);
-        let count = self.count_two_thirds();
-        let sampled_count =
-            self.options.is_random.then(|| count_required_answers(parameters, self.sample_size));
-        self.required_answer_count = count.min(sampled_count.flatten().unwrap_or(count));
-    }
-
     /// Returns how many peers make two thirds of the validators. An own store counts as one.
     fn count_two_thirds(&self) -> usize {
         let parameters = self.recovery.parameters();
@@ -207,7 +211,7 @@ impl Poll<'_> {
 
     fn get_thresholds(&self) -> Thresholds {
         Thresholds {
-            answer_count: self.required_answer_count,
+            answer_count: self.count_two_thirds(),
             max_holder_count: self.recovery.parameters().confirmation_threshold(),
             pending_count: self.sample_size.saturating_sub(self.reply_count),
             denial_count: (self.options.max_answer_count.min(self.count_two_thirds()))
@@ -226,9 +230,7 @@ impl<'a> Collector<Holder> for Poll<'a> {
     }
 
     fn set_wave_len(&mut self, len: usize) {
-        if len.min(self.peer_count) > self.sample_size {
-            self.set_sample_size(len);
-        }
+        self.sample_size = self.sample_size.max(len.min(self.peer_count));
     }
 
     fn get_settle_time(&self) -> Option<Instant> {
@@ -240,9 +242,15 @@ impl<'a> Collector<Holder> for Poll<'a> {
                 && !search.needs_honest_holder()
                 && search.responders.len() < thresholds.pending_count
         };
+        // So would the survey for a package hash, which therefore waits until the replies have stopped.
+        let mut settle_time = self.options.settle_time;
+        if self.searches.iter().any(|search| search.has_retained && search.needs_honest_holder()) {
+            settle_time =
+                settle_time.max(self.clock.get_silence_time()) + self.recovery.get_load_allowance();
+        }
         (self.searches.iter())
             .all(|search| self.recovery.is_settled(search) && !is_backlogged(search))
-            .then_some(self.options.settle_time)
+            .then_some(settle_time)
     }
 
     fn start_request(&mut self, holder: Holder) -> Self::Request {
@@ -254,7 +262,10 @@ impl<'a> Collector<Holder> for Poll<'a> {
         self.recovery.add_lookups(self.searches, holder.validator, lookups).await?;
         let is_complete = (self.searches.iter())
             .all(|search| search.is_resolved() || search.responders.contains(&holder.validator));
-        self.reply_count += usize::from(is_complete);
+        if is_complete {
+            self.reply_count += 1;
+            self.clock.record_reply();
+        }
         let thresholds = self.get_thresholds();
         self.searches.iter_mut().for_each(|search| search.update_corroboration(&thresholds));
         is_complete.then_some(()).ok_or(Failure::UNANSWERED)

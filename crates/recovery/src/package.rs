@@ -6,6 +6,9 @@ use tokio::time::sleep;
 
 use crate::{Error, FetchOptions, Recovery, peers::Holder, race_with_fallback, recovery::Fetch};
 
+/// The parents of two packages that each have the most.
+const MAX_RECENT_PACKAGE_COUNT: usize = 16;
+
 impl Recovery {
     /// Returns the work package that `guarantee` names, without its extrinsics and imported data.
     /// It imports nothing, so a validator too tries it after retention.
@@ -76,11 +79,7 @@ impl Recovery {
         fetch: &Fetch,
     ) -> Result<Package, Error> {
         let package_hash = guarantee.package_hash();
-        if let Some(refined) = self.get_refined_package(package_hash) {
-            return Ok(refined.package);
-        }
-        let last_package = self.inner.state.lock().last_package.clone();
-        if let Some(package) = last_package.filter(|package| package.hash() == package_hash) {
+        if let Some(package) = self.find_local_package(package_hash) {
             return Ok(package);
         }
         let holders = self.rank_package_sources(guarantee)?;
@@ -95,8 +94,35 @@ impl Recovery {
                 .ok_or(Error::InvalidEncoding { package: package_hash })
         };
         let package = race_with_fallback(from_holder, sleep(fallback_delay), from_shards).await?;
-        self.inner.state.lock().last_package = Some(package.clone());
+        self.cache_package(package.clone());
         Ok(package)
+    }
+
+    /// Lets a later [`Self::fetch_work_package`] end at once, if that takes only one small request.
+    pub(crate) async fn prefetch_package(
+        &self,
+        guarantee: VerifiedGuarantee,
+        options: FetchOptions,
+    ) {
+        if self.find_local_package(guarantee.package_hash()).is_none()
+            && let Ok(Some(package)) = self.fetch_cached_package(&guarantee, options).await
+        {
+            self.cache_package(package);
+        }
+    }
+
+    fn find_local_package(&self, hash: WorkPackageHash) -> Option<Package> {
+        self.get_refined_package(hash).map(|refined| refined.package).or_else(|| {
+            let packages = &self.inner.state.lock().recent_packages;
+            packages.iter().find(|package| package.hash() == hash).cloned()
+        })
+    }
+
+    fn cache_package(&self, package: Package) {
+        let packages = &mut self.inner.state.lock().recent_packages;
+        packages.retain(|other| other.hash() != package.hash());
+        packages.push_front(package);
+        packages.truncate(MAX_RECENT_PACKAGE_COUNT);
     }
 }
 

@@ -1,6 +1,6 @@
 //! The handle that all fetches share: peers' history, counters and the memory limit.
 
-use std::{ops::Range, sync::Arc, time::Duration};
+use std::{collections::VecDeque, ops::Range, sync::Arc, time::Duration};
 
 use coreguard_network::{Endpoint, TrafficClass, get_transfer_time};
 use coreguard_protocol::{
@@ -63,8 +63,9 @@ pub(crate) struct State {
     pub history: PeerHistory,
     pub stats: Stats,
     pub rng: ChaCha8Rng,
-    /// A read by package hash needs its package twice: to check the report, and to describe it.
-    pub last_package: Option<Package>,
+    /// Newest first. A read by package hash needs its package twice: to check the report, and to
+    /// describe it. An import fetches the packages of its parents before it needs them.
+    pub recent_packages: VecDeque<Package>,
     /// The rate in Mbit/s that replaces `link_mbit`, and until when.
     slow_downlink: Option<(u32, Instant)>,
     /// How far the clock was last found to be ahead of the validators' time.
@@ -112,7 +113,7 @@ impl Recovery {
             history: PeerHistory::default(),
             stats: Stats::default(),
             rng,
-            last_package: None,
+            recent_packages: VecDeque::new(),
             slow_downlink: None,
             clock_lead_slots: 0,
             proven_slot: Slot::MAX,

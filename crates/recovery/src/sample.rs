@@ -2,7 +2,9 @@
 
 use coreguard_protocol::Parameters;
 
-/// The bound for one sample size. A search tries at most eight, so its bound is 2^-40.
+/// The sizes that a search may try, in this order.
+pub(crate) const SAMPLE_SIZES: [usize; 8] = [80, 96, 128, 192, 288, 416, 576, 768];
+/// The bound for one of the eight `SAMPLE_SIZES`, so that the bound of a search is 2^-40.
 const MAX_ERROR_PROBABILITY: f64 = 1.0 / (1u64 << 43) as f64;
 
 /// Returns how many answers of a random sample of `sample_size` validators include an honest holder

@@ -44,6 +44,10 @@ pub trait LocalSource: Send + Sync {
     /// Returns the newest `MAX_GUARANTEES_PER_KEY` stored guarantees that match `key`. It may block.
     fn find_guarantees(&self, key: GuaranteeKey) -> Vec<VerifiedGuarantee>;
 
+    /// Returns the anchor slot before which [`Self::find_guarantees`] misses no report of `hash` that
+    /// has or can get a receipt. It may block.
+    fn get_complete_end(&self, hash: WorkPackageHash) -> Slot;
+
     /// Returns the package with `hash`, if this validator has recently refined it. It must not block.
     fn get_refined_package(&self, hash: WorkPackageHash) -> Option<RefinedPackage>;
 

@@ -58,8 +58,19 @@ impl Catalog {
         &self,
         key: GuaranteeKey,
     ) -> Result<Vec<VerifiedGuarantee>, RequestError> {
-        let newest = self.store.iterate_matches(to_store_key(key), 0)?.rev();
-        newest.take(MAX_GUARANTEES_PER_KEY).map(|record| decode_guarantee(&record?)).collect()
+        let (key, retained_start) = (to_store_key(key), self.chain.get_retained_start());
+        let newest = self.store.find_newest(key, retained_start, MAX_GUARANTEES_PER_KEY)?;
+        newest.iter().map(decode_guarantee).collect()
+    }
+
+    /// See [`Store::list_recent_reports`]. It does not block.
+    pub fn list_recent_reports(
+        &self,
+        anchor_slot: Slot,
+        hash: WorkPackageHash,
+    ) -> Option<Vec<WorkReportHash>> {
+        let reports = self.store.list_recent_reports(anchor_slot, hash.0)?;
+        Some(reports.into_iter().map(WorkReportHash::from).collect())
     }
 
     /// Returns the highest anchor slot of a deleted shard with segments root `root`.

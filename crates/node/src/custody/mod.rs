@@ -192,6 +192,18 @@ impl LocalSource for Custody {
         self.catalog.find_guarantees(key).unwrap_or_default()
     }
 
+    fn get_complete_end(&self, hash: WorkPackageHash) -> Slot {
+        // A walk adds its candidates before it advances, and removes them only after it has recorded
+        // their guarantees as absent. So the progress is read both before and after them.
+        let (key, closed_end) = (GuaranteeKey::Package(hash), self.progress.get_closed_end());
+        let is_complete = !self.candidates.has_key(key)
+            && self.catalog.check_index().is_ok()
+            && self.catalog.can_deny(key).unwrap_or(false);
+        let needed_start = self.candidates.find_first_needed().unwrap_or(Slot::MAX);
+        let end = closed_end.min(needed_start).min(self.progress.get_closed_end());
+        if is_complete { end } else { 0 }
+    }
+
     fn get_refined_package(&self, hash: WorkPackageHash) -> Option<RefinedPackage> {
         self.cache.get_package(hash)
     }

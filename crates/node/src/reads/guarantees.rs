@@ -1,13 +1,15 @@
 //! Reports, guarantees and listings.
 
+use coreguard_network::IncomingCall;
 use coreguard_protocol::{
-    Package, Reason, Slot,
-    codec::Encode,
+    Package, Reason, Refusal, Slot,
+    codec::{self, Encode},
     messages::{
-        GuaranteeKey, GuaranteeLookup, ListRequest, ListResponse, MAX_EXPIRED_KEYS,
+        GuaranteeKey, GuaranteeLookup, ListPosition, ListRequest, ListResponse, MAX_EXPIRED_KEYS,
         MAX_GUARANTEE_KEYS, PackageRequest, ShardRequest,
     },
 };
+use coreguard_recovery::LocalSource;
 use coreguard_request::methods::{
     CheckRepeatedHashes, FindDeletedExporter, FindExpiredRoots, FindGuarantees, GetPackage,
     GetReport, ListGuarantees, SurveyKey,
@@ -85,6 +87,29 @@ impl Reads {
         }
         read.call.finish();
         Ok(())
+    }
+
+    /// Serves a call of CE 205 from memory. After a refusal, the caller uses a stream.
+    pub fn handle_guarantee_call(&self, call: IncomingCall) {
+        let Custody { catalog, candidates, .. } = &*self.custody;
+        let has_no_other = |&(key, position): &(GuaranteeKey, ListPosition)| {
+            let GuaranteeKey::Package(hash) = key else { return false };
+            let can_deny = self.custody.is_synced() && !candidates.has_key(key);
+            catalog.list_recent_reports(position.anchor_slot, hash).is_some_and(|reports| {
+                reports == [position.report_hash] || reports.is_empty() && can_deny
+            })
+        };
+        let known: Option<Vec<_>> =
+            call.split_messages().and_then(|[request]| codec::decode_sequence(&request).ok());
+        let refusal = match known {
+            None => Reason::Malformed,
+            Some(known) if !known.iter().all(has_no_other) => Reason::NotFound,
+            Some(_) => {
+                call.reply(codec::encode(&GuaranteeLookup::Unknown));
+                return;
+            }
+        };
+        call.refuse(Refusal::from(refusal).to_stream_code());
     }
 
     /// Serves CE 225. Readers find data by it, also without a quorum, so it names every stored shard.

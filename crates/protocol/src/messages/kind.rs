@@ -51,6 +51,10 @@ pub const PUSH_SHARD: u8 = 204;
 /// `-> ReportGuarantee`, each as soon as it exists, and `<- Assurance`.
 pub const PUSH_SHARD_EARLY: u8 = 241;
 /// `-> [GuaranteeKey]`, then `<- GuaranteeLookup` for each key.
+///
+/// A validator's call is `-> [GuaranteeKey ++ ListPosition]`, with a report that it knows for each package
+/// hash. The reply is one `GuaranteeLookup::Unknown` if the peer has no other report of those hashes and
+/// anchor slots. Otherwise, and from release 0.4.0, it is a refusal.
 pub const FIND_GUARANTEES: u8 = 205;
 /// `-> Work-Report Hash`, `<- Assurance`.
 pub const GET_ASSURANCE: u8 = 206;

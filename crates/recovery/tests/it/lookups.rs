@@ -3,7 +3,10 @@
 use std::time::Duration;
 
 use coreguard_network::TrafficClass;
-use coreguard_protocol::{WorkReportHash, messages::GuaranteeKey};
+use coreguard_protocol::{
+    WorkReportHash,
+    messages::{GuaranteeKey, kind},
+};
 use coreguard_recovery::{Error, Recovery};
 use tokio::time::sleep;
 
@@ -53,7 +56,7 @@ async fn a_package_hash_costs_its_guarantor_nothing_and_another_validator_a_samp
         [package.guarantors[0], other].map(|index| cluster.create_validator_recovery(index));
     let client = cluster.create_client().await;
     // The last request is for the package itself.
-    for (reader, request_count) in [(guarantor, 0), (validator, 128 + 1), (client, 300 + 1)] {
+    for (reader, request_count) in [(guarantor, 0), (validator, 80 + 1), (client, 300 + 1)] {
         assert_eq!(
             find_reports(&reader, &keys).await,
             Ok(vec![vec![package.guarantee.report_hash()]])
@@ -218,4 +221,72 @@ async fn an_expired_guarantee_does_not_answer_for_its_segments_root_while_peers_
     assert_eq!(find_reports(&client, &keys).await, Err(Error::Unreachable));
     let keys = [GuaranteeKey::Report(guarantee.report_hash())];
     assert_eq!(find_reports(&client, &keys).await, expired);
+}
+
+/// Returns the lookups and the surveys with which a validator finds a young parent by its hash, and the
+/// time that it takes. `set_behaviors` gets the other validators in random order.
+async fn count_import_requests(
+    validator_count: u16,
+    set_behaviors: impl Fn(&Cluster, &[u16]),
+) -> (usize, usize, Duration) {
+    let mut cluster = Cluster::start(validator_count, &[20]);
+    let package = cluster.publish(4, 100, 1);
+    let mut others = cluster.shuffle_validators();
+    others.retain(|index| !package.guarantors.contains(index));
+    let validator = cluster.create_validator_recovery(others.remove(0));
+    set_behaviors(&cluster, &others);
+    let keys = [GuaranteeKey::Package(package.guarantee.package_hash())];
+    let (result, elapsed) = measure(find_reports(&validator, &keys)).await;
+    assert_eq!(result, Ok(vec![vec![package.guarantee.report_hash()]]));
+    let count_requests = |kind| cluster.count_requests(kind).into_iter().sum();
+    (count_requests(kind::FIND_GUARANTEES), count_requests(kind::SURVEY_KEY), elapsed)
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_replies_do_not_widen_the_sample_for_a_package_hash() {
+    for (validator_count, sample_size) in [(36, 35), (297, 80), (1_023, 96)] {
+        let delay_replies = |cluster: &Cluster, others: &[u16]| {
+            for (index, &validator) in (0..).zip(others) {
+                let delay = Duration::from_millis(600 + 100 * (index % 30));
+                cluster.set_behavior(&[validator], Behavior::Delayed(delay));
+            }
+        };
+        let (lookup_count, survey_count, _) =
+            count_import_requests(validator_count, delay_replies).await;
+        assert_eq!((lookup_count, survey_count), (sample_size, 0), "among {validator_count}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_sample_for_a_package_hash_widens_for_mute_validators() {
+    for (mute_count, max_lookup_count) in [(30, 192), (98, 2 * 297)] {
+        let mute = |cluster: &Cluster, others: &[u16]| {
+            cluster.set_behavior(&others[..mute_count], Behavior::Mute)
+        };
+        let (lookup_count, survey_count, elapsed) = count_import_requests(297, mute).await;
+        assert!((81..=max_lookup_count).contains(&lookup_count), "{lookup_count} lookups");
+        assert!(survey_count == 0 && elapsed < Duration::from_secs(2), "{elapsed:?}");
+    }
+}
+
+/// The faulty third and the validators outside the certificate answer at once, with a false report.
+#[tokio::test(start_paused = true)]
+async fn fast_validators_without_a_certified_report_cannot_complete_the_sample() {
+    let mut cluster = Cluster::start(297, &[2]);
+    let exports = [(); 2].map(|()| cluster.generate_exports(1));
+    let rng = cluster.rng.clone();
+    let [certified, forged] = exports.map(|exports| {
+        cluster.rng = rng.clone();
+        cluster.guarantee(0, 100, &exports, &exports)
+    });
+    assert_eq!(certified.package.hash(), forged.package.hash());
+    let mut everyone = cluster.shuffle_validators();
+    everyone.sort_by_key(|index| certified.guarantors.contains(index));
+    let (holders, others) = everyone.split_at(cluster.parameters().confirmation_threshold());
+    holders.iter().for_each(|&validator| cluster.get_server(validator).store(&certified));
+    others.iter().for_each(|&validator| cluster.get_server(validator).store(&forged));
+    cluster.set_behavior(holders, Behavior::Delayed(Duration::from_secs(1)));
+    let keys = [GuaranteeKey::Package(certified.package.hash())];
+    let found = find_reports(&cluster.create_validator_recovery(others[0]), &keys).await;
+    assert_ne!(found, Ok(vec![vec![forged.guarantee.report_hash()]]));
 }

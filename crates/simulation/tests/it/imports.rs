@@ -1,5 +1,7 @@
 //! Mappings are never trusted, and imports come from whoever has them.
 
+mod lookups;
+
 use std::sync::Arc;
 
 use coreguard_client::{Error, EventKind, PackageBuilder, SubmitEvent, SubmitOptions};

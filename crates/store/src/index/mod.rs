@@ -15,10 +15,11 @@ mod rows;
 mod run;
 mod table;
 
-use std::collections::BTreeSet;
-use std::mem;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
+use std::{iter, mem};
 
 use itertools::{Either, Itertools};
 use parking_lot::{Mutex, RwLock};
@@ -28,12 +29,15 @@ use self::memtable::Memtable;
 use self::merge::Merge;
 pub use self::parent_packages::ParentPackages;
 use self::replacement::Replacement;
-use self::rows::SLOT_ROW_LEN;
+use self::rows::{KEY_ROW_LEN, SLOT_ROW_LEN};
 pub use self::rows::{KeyRow, SlotRow};
 use self::run::Run;
 use self::table::{OrderedRow, merge_rows};
 use crate::sections::{Location, SectionTotals, Sections};
 use crate::{Error, Key, Position, Stats, StoredRecord, Tuning};
+
+/// An inclusive range of encoded key rows.
+type KeyBounds = [[u8; KEY_ROW_LEN]; 2];
 
 pub struct Index {
     sections: Arc<Sections>,
@@ -154,33 +158,86 @@ impl Index {
 
     /// Returns the retained rows with the fingerprint of `key`, newest first.
     pub fn find_key(&self, key: Key) -> Result<Vec<KeyRow>, Error> {
-        self.iterate_key(key, 0).collect()
+        self.iterate_key(key, usize::MAX).collect()
     }
 
-    /// As [`Self::find_key`], but it reads each run only when it is reached, and skips those whose
-    /// anchors all precede `first_anchor_slot`.
+    /// As [`Self::find_key`], but it returns at most `max_count` rows, and reads each run only when it
+    /// is reached.
     pub fn iterate_key(
         &self,
         key: Key,
-        first_anchor_slot: u32,
+        max_count: usize,
     ) -> impl Iterator<Item = Result<KeyRow, Error>> {
-        let fingerprint = key.compute_fingerprint(self.sections.salt);
-        let first = KeyRow { fingerprint, location: Location::MAX, anchor_slot: 0 }.encode();
-        let last = KeyRow { fingerprint, location: Location(0), anchor_slot: u32::MAX }.encode();
-        let state = self.state.read();
-        let recent = state
-            .get_memtables()
-            .flat_map(|table| table.keys.range(OrderedRow(first)..=OrderedRow(last)));
-        let (recent, runs) = (recent.map(|row| row.0).collect_vec(), state.runs.clone());
-        drop(state);
+        let bounds = self.get_key_bounds(key);
+        let (recent, runs) = self.copy_key_sources(bounds, max_count);
+        let flushed = (0..runs.len())
+            .rev()
+            .flat_map(move |index| self.read_key_rows(&runs[index], bounds, max_count));
+        recent.into_iter().map(Ok).chain(flushed).take(max_count)
+    }
 
-        let flushed = (0..runs.len()).rev().flat_map(move |index| {
-            let run = &runs[index];
-            let is_relevant = *run.footer.anchor_slots.end() >= first_anchor_slot;
-            if is_relevant { run.keys.iterate(first, last).collect() } else { Vec::new() }
-        });
-        let rows = recent.into_iter().map(Ok).chain(flushed).map_ok(|row| KeyRow::decode(&row));
-        rows.filter_ok(|row| self.sections.is_retained(row.location))
+    /// Iterates over the anchor slots of `key` from `first_anchor_slot` on, and yields the retained rows
+    /// of each, newest first. It reads a run only once its lowest anchor slot is reached.
+    pub fn iterate_key_groups(
+        &self,
+        key: Key,
+        first_anchor_slot: u32,
+    ) -> impl Iterator<Item = Result<Vec<KeyRow>, Error>> {
+        let bounds = self.get_key_bounds(key);
+        let (mut new_rows, runs) = self.copy_key_sources(bounds, usize::MAX);
+        let get_start = |run: &Arc<Run>| *run.footer.anchor_slots.start();
+        let runs = runs.iter().filter(|run| *run.footer.anchor_slots.end() >= first_anchor_slot);
+        let mut unread_runs = runs.cloned().sorted_by_key(get_start).peekable();
+        let mut groups = BTreeMap::<u32, Vec<KeyRow>>::new();
+        iter::from_fn(move || {
+            loop {
+                for row in new_rows.drain(..).filter(|row| row.anchor_slot >= first_anchor_slot) {
+                    groups.entry(row.anchor_slot).or_default().push(row);
+                }
+                let next_slot = groups.keys().next().copied().unwrap_or(u32::MAX);
+                let Some(run) = unread_runs.next_if(|run| get_start(run) <= next_slot) else {
+                    let (_, mut rows) = groups.pop_first()?;
+                    rows.sort_by_key(|row| Reverse(row.location));
+                    return Some(Ok(rows));
+                };
+                match self.read_key_rows(&run, bounds, usize::MAX).into_iter().collect() {
+                    Ok(rows) => new_rows = rows,
+                    Err(error) => return Some(Err(error)),
+                }
+            }
+        })
+    }
+
+    /// Returns the first and the last possible row of `key`.
+    fn get_key_bounds(&self, key: Key) -> KeyBounds {
+        let fingerprint = key.compute_fingerprint(self.sections.salt);
+        [(Location::MAX, 0), (Location(0), u32::MAX)]
+            .map(|(location, anchor_slot)| KeyRow { fingerprint, location, anchor_slot }.encode())
+    }
+
+    /// Returns the newest `max_count` retained rows of the memtables, and the runs that precede those.
+    fn copy_key_sources(
+        &self,
+        [first, last]: KeyBounds,
+        max_count: usize,
+    ) -> (Vec<KeyRow>, Arc<Vec<Arc<Run>>>) {
+        let state = self.state.read();
+        let rows = (state.get_memtables())
+            .flat_map(|table| table.keys.range(OrderedRow(first)..=OrderedRow(last)))
+            .map(|row| KeyRow::decode(&row.0))
+            .filter(|row| self.sections.is_retained(row.location));
+        (rows.take(max_count).collect(), state.runs.clone())
+    }
+
+    /// Returns the newest `max_count` retained rows of `run`. An error is the last item.
+    fn read_key_rows(
+        &self,
+        run: &Run,
+        [first, last]: KeyBounds,
+        max_count: usize,
+    ) -> Vec<Result<KeyRow, Error>> {
+        let rows = run.keys.iterate(first, last).map_ok(|row| KeyRow::decode(&row));
+        rows.filter_ok(|row| self.sections.is_retained(row.location)).take(max_count).collect()
     }
 
     /// Visits, in listing order, each report with rows in `first..=last`. `visit` receives the

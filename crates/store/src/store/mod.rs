@@ -6,6 +6,7 @@ mod loss;
 mod read;
 mod rebuild;
 mod recent_heads;
+mod recent_packages;
 mod recent_reports;
 mod recovery;
 mod relocation;
@@ -21,6 +22,7 @@ use parking_lot::{Mutex, RwLock};
 
 use self::damage::DamageSet;
 use self::recent_heads::RecentHeads;
+use self::recent_packages::RecentPackages;
 use self::relocation::Relocations;
 use self::scrub::ScrubState;
 use self::write::Writer;
@@ -45,6 +47,8 @@ pub struct Store {
     direct_record_bytes: usize,
     max_write_duration: Duration,
     recent_heads: RwLock<RecentHeads>,
+    /// Absent until the first append after the index is complete.
+    recent_packages: RwLock<Option<RecentPackages>>,
     writer: Mutex<Writer>,
     is_recovered: AtomicBool,
     has_found_loss: AtomicBool,
@@ -117,6 +121,7 @@ impl Store {
             direct_record_bytes: tuning.direct_record_bytes,
             max_write_duration: tuning.max_write_duration,
             recent_heads: RwLock::default(),
+            recent_packages: RwLock::default(),
             writer: Mutex::new(Writer::new(padding.end, header)),
             is_recovered: false.into(),
             has_found_loss: false.into(),

@@ -1,8 +1,10 @@
 //! Lookups, listing and shard reads.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 use std::sync::Arc;
+use std::vec::IntoIter;
 
 use bytes::Bytes;
 use itertools::Itertools;
@@ -17,6 +19,8 @@ use crate::{Error, Hash, Key, ShardData, StoredRecord};
 
 /// A shorter record is prefetched whole with its head, and is in the page cache while it is recent.
 const HEAD_PREFETCH_LEN: u64 = 8 << 10;
+/// [`Store::find_newest`] first reads this many rows for each record that it may return.
+const ROWS_PER_NEWEST_RECORD: usize = 8;
 
 /// Returns those of one report's `rows` (newest first) that no other supersedes: the newest for
 /// each shard index, or the newest of all if none has a shard.
@@ -32,7 +36,35 @@ impl Store {
     /// Returns all records with `key`, most recently appended first. A report appears once, unless
     /// shards with several indices were stored for it.
     pub fn find(&self, key: Key) -> Result<Vec<StoredRecord>, Error> {
-        self.read_matches(key, self.find_rows(key, 0)?)
+        self.read_matches(key, self.find_rows(key, usize::MAX)?)
+    }
+
+    /// Returns up to `max_count` records with `key`, in descending order of anchor slot and report hash.
+    ///
+    /// They are the last in that order among the most recently appended, so the cost does not grow
+    /// with the number of records. One from `first_preferred_slot` on is included if there is any.
+    pub fn find_newest(
+        &self,
+        key: Key,
+        first_preferred_slot: u32,
+        max_count: usize,
+    ) -> Result<Vec<StoredRecord>, Error> {
+        let mut max_row_count = ROWS_PER_NEWEST_RECORD * max_count;
+        loop {
+            let mut rows = self.find_rows(key, max_row_count)?;
+            rows.sort_by_key(|row| Reverse(row.anchor_slot));
+            let groups = rows.chunk_by(|left, right| left.anchor_slot == right.anchor_slot);
+            let groups = groups.map(|rows| self.read_group(key, rows.to_vec()).map(Iterator::rev));
+            let records: Vec<_> = groups.flatten_ok().take(max_count).try_collect()?;
+            let is_preferred =
+                |record: &StoredRecord| record.entry.anchor_slot >= first_preferred_slot;
+            if rows.len() < max_row_count
+                || records.len() == max_count && records.first().is_none_or(is_preferred)
+            {
+                return Ok(records);
+            }
+            max_row_count *= ROWS_PER_NEWEST_RECORD;
+        }
     }
 
     /// Iterates over the records with `key` from `first_anchor_slot` on, ordered by anchor slot and
@@ -41,17 +73,26 @@ impl Store {
         &self,
         key: Key,
         first_anchor_slot: u32,
-    ) -> Result<impl DoubleEndedIterator<Item = Result<StoredRecord, Error>>, Error> {
-        let mut rows_by_anchor = BTreeMap::<u32, Vec<KeyRow>>::new();
-        for row in self.find_rows(key, first_anchor_slot)? {
-            rows_by_anchor.entry(row.anchor_slot).or_default().push(row);
+    ) -> Result<impl Iterator<Item = Result<StoredRecord, Error>>, Error> {
+        // The rebuild may end during the lookup.
+        let indexed = self.check_indexed();
+        let mut groups = self.index.iterate_key_groups(key, first_anchor_slot).peekable();
+        if groups.peek().is_none() {
+            indexed?;
         }
-        let groups = rows_by_anchor.split_off(&first_anchor_slot).into_values().map(move |rows| {
-            let mut records = self.read_matches(key, rows)?;
-            records.sort_by_key(|record| record.entry.report_hash);
-            Ok(records)
-        });
-        Ok(groups.flatten_ok())
+        Ok(groups.map(move |rows| self.read_group(key, rows?)).flatten_ok())
+    }
+
+    /// Returns the records of `rows`, which have one anchor slot, in order of their report hashes.
+    fn read_group(&self, key: Key, rows: Vec<KeyRow>) -> Result<IntoIter<StoredRecord>, Error> {
+        let records = self.read_matches(key, rows)?;
+        Ok(records.into_iter().sorted_by_key(|record| record.entry.report_hash))
+    }
+
+    /// Returns the hash of each stored report with `anchor_slot` and `package_hash`, or `None` if only
+    /// the index can tell. It does not block.
+    pub fn list_recent_reports(&self, anchor_slot: u32, package_hash: Hash) -> Option<Vec<Hash>> {
+        self.recent_packages.read().as_ref()?.list_reports(anchor_slot, package_hash)
     }
 
     /// Returns whether a shard with `key` has an anchor other than `anchor_slot`. It reads no record
@@ -75,7 +116,7 @@ impl Store {
     /// It reads no older run than that record's, so its cost does not grow with the history.
     pub fn find_shard(&self, key: Key, shard_index: u16) -> Result<Option<StoredRecord>, Error> {
         let indexed = self.check_indexed();
-        for row in self.index.iterate_key(key, 0) {
+        for row in self.index.iterate_key(key, usize::MAX) {
             let mut records = self.read_matches(key, vec![row?])?.into_iter();
             if let Some(record) = records.find(|record| record.shard_index() == Some(shard_index)) {
                 return Ok(Some(record));
@@ -84,12 +125,12 @@ impl Store {
         indexed.map(|()| None)
     }
 
-    /// Returns the rows of `key`, and may omit those before `first_anchor_slot`. Their absence is an
-    /// error while the index is incomplete.
-    fn find_rows(&self, key: Key, first_anchor_slot: u32) -> Result<Vec<KeyRow>, Error> {
+    /// Returns the last `max_count` appended rows of `key`, newest first. Their absence is an error
+    /// while the index is incomplete.
+    fn find_rows(&self, key: Key, max_count: usize) -> Result<Vec<KeyRow>, Error> {
         // The rebuild may end during the lookup.
         let indexed = self.check_indexed();
-        let rows: Vec<_> = self.index.iterate_key(key, first_anchor_slot).try_collect()?;
+        let rows: Vec<_> = self.index.iterate_key(key, max_count).try_collect()?;
         if rows.is_empty() { indexed.map(|()| rows) } else { Ok(rows) }
     }
 

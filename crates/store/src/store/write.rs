@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use super::Store;
 use super::read::select_current;
+use super::recent_packages::RecentPackages;
 use super::recent_reports::RecentReports;
 use super::recovery::UnfinishedSection;
 use crate::append_file::AppendFile;
@@ -148,7 +149,9 @@ impl Store {
         self.finish_recovery(&mut writer)?;
 
         if writer.recent_reports.is_none() && self.is_indexed() {
-            writer.recent_reports = Some(RecentReports::new(self.get_anchor_slots().end));
+            let first_slot = self.get_anchor_slots().end;
+            writer.recent_reports = Some(RecentReports::new(first_slot));
+            *self.recent_packages.write() = Some(RecentPackages::new(first_slot));
         }
         let is_new = |record: &Record| {
             (writer.recent_reports.as_ref())
@@ -204,6 +207,9 @@ impl Store {
         self.index.insert(&stored);
         if let Some(recent) = &mut writer.recent_reports {
             stored.iter().for_each(|record| recent.insert(record.entry.get_position()));
+        }
+        if let Some(recent) = &mut *self.recent_packages.write() {
+            stored.iter().for_each(|record| recent.insert(&record.entry));
         }
         superseded.into_iter().for_each(|location| self.damage.lock().remove(location));
         Ok(())

@@ -138,6 +138,58 @@ fn lookups_of_recent_records_read_no_old_run() {
     assert!(count_reads(&|| store.iterate_matches(key, 285).unwrap().count() == 1) <= 6);
 }
 
+/// Returns `count` guarantees with one segments root, two in each slot.
+fn create_repeated_records(count: u32) -> Vec<Record> {
+    let mut records = Vec::from_iter(create_records(count, 2).iter().map(strip_shard));
+    records.iter_mut().for_each(|record| record.entry.segments_root = [1; 32]);
+    records
+}
+
+#[test]
+fn a_lookup_of_a_repeated_key_reads_few_of_its_rows() {
+    let (disk, store) = open_observed(7, Tuning { flush_records: 500, ..TUNING });
+    let (records, key) = (create_repeated_records(20_000), Key::SegmentsRoot([1; 32]));
+    append_and_maintain(&store, &records);
+    let start_count = disk.0.get_read_count();
+    let newest = store.find_newest(key, 0, 4).unwrap();
+    let expected = records.iter().rev().take(4).map(|record| record.entry.anchor_slot);
+    assert!(newest.iter().map(|found| found.entry.anchor_slot).eq(expected));
+    let lookup_count = disk.0.get_read_count() - start_count;
+    assert_eq!(store.iterate_matches(key, 0).unwrap().take(4).count(), 4);
+    let page_count = disk.0.get_read_count() - start_count - lookup_count;
+    // The key's rows fill 100 pages, of which at most 21 are in one run.
+    assert!(lookup_count <= 16 && page_count <= 40, "{lookup_count} and {page_count} reads");
+}
+
+#[test]
+fn backfilled_records_do_not_hide_a_retained_one_with_their_key() {
+    let (_, store) = open_observed(8, TUNING);
+    let mut records = create_repeated_records(400);
+    records.reverse();
+    append_and_maintain(&store, &records);
+    let newest = store.find_newest(Key::SegmentsRoot([1; 32]), 199, 4).unwrap();
+    assert_eq!(
+        Vec::from_iter(newest.iter().map(|each| each.entry.anchor_slot)),
+        [199, 199, 198, 198]
+    );
+}
+
+#[test]
+fn reports_of_a_package_are_listed_from_memory_only_if_all_are_known() {
+    let (disk, store) = open_observed(9, TUNING);
+    let mut records = [(0, 5), (1, 5), (2, 6)].map(|(seed, slot)| create_record(seed, slot));
+    let package_hash = records[0].entry.package_hash;
+    records.iter_mut().for_each(|record| record.entry.package_hash = package_hash);
+    let count_reports =
+        |store: &Store, slot| store.list_recent_reports(slot, package_hash).map(|each| each.len());
+    store.append(&records[..2]).unwrap();
+    assert_eq!([5, 6].map(|slot| count_reports(&store, slot)), [Some(2), Some(0)]);
+    drop(store);
+    let store = open_store(&disk);
+    store.append(&records[2..]).unwrap();
+    assert_eq!([5, 6].map(|slot| count_reports(&store, slot)), [None, Some(1)]);
+}
+
 #[test]
 fn a_new_report_is_appended_without_a_read_and_a_repeated_one_is_skipped() {
     let (disk, store) = open_observed(4, Tuning { flush_records: 100, ..TUNING });

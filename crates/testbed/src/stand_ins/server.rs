@@ -43,10 +43,13 @@ impl StandIns {
     /// Serves the pushes that real validators send as calls.
     pub(super) async fn serve_calls(self: Arc<Self>, index: ValIndex) {
         while let Some(calls) = self.members[&index].endpoint.accept_calls().await {
-            for call in calls
-                .into_iter()
-                .filter(|call| call.kind == kind::PUSH_SHARD && !self.is_mute(index))
-            {
+            for call in calls.into_iter().filter(|_| !self.is_mute(index)) {
+                if call.kind == kind::FIND_GUARANTEES {
+                    call.refuse(Refusal::from(Reason::Unsupported).to_stream_code());
+                    continue;
+                } else if call.kind != kind::PUSH_SHARD {
+                    continue;
+                }
                 let this = self.clone();
                 self.spawn(async move {
                     // A stand-in is connected to no aggregator.

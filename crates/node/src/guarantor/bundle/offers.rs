@@ -3,6 +3,8 @@
 //! A segments root verifies its own data, so its guarantee replaces the lookup. Another report may claim
 //! the same package hash, so a hash is still looked up, and its guarantee only starts the fetch sooner.
 //!
+//! A stored guarantee of such a hash starts the fetch in the same way.
+//!
 //! Anyone can offer a guarantee, so none causes a final refusal, and a job that follows a failed one
 //! takes none.
 
@@ -12,7 +14,8 @@ use coreguard_protocol::{
     ProvenSegment, Reason, VerifiedGuarantee,
     messages::{GuaranteeKey, MAX_OFFERED_PARENTS},
 };
-use coreguard_recovery::SegmentSelection;
+use coreguard_recovery::{LocalSource, SegmentSelection};
+use coreguard_runtime::{Pool, run_blocking};
 use futures::future::{Either, join_all, select};
 
 use super::{BundleTransfer, resolution::ResolvedImports};
@@ -35,8 +38,10 @@ impl BundleTransfer {
                 _ => {}
             }
         }
+        let offer_count = by_hash.len();
+        by_hash.extend(self.select_stored_parents(job, &by_hash).await);
         let resolution = pin!(ResolvedImports::resolve(self, job, by_root));
-        let prefetch = Box::pin(self.prefetch_segments(&by_hash));
+        let prefetch = Box::pin(self.prefetch_segments(&by_hash, &by_hash[..offer_count]));
         let (resolved, prefetch) = match select(resolution, prefetch).await {
             Either::Left((resolved, prefetch)) => (resolved?, Either::Left(prefetch)),
             Either::Right((segments, resolution)) => {
@@ -66,33 +71,63 @@ impl BundleTransfer {
             for key in
                 [GuaranteeKey::SegmentsRoot(spec.exports_root), GuaranteeKey::Package(spec.hash)]
             {
-                let imports = job
-                    .package
-                    .contents()
-                    .import_specs()
-                    .filter(|import| key == import.root.into());
-                let indices = Vec::from_iter(imports.map(|import| import.index));
-                if indices.iter().max().is_some_and(|&index| index < spec.exports_count) {
-                    offers.push((
-                        key,
-                        SegmentSelection { guarantees: vec![guarantee.clone()], indices },
-                    ));
-                }
+                offers.extend(select_imports(job, key, &guarantee).map(|each| (key, each)));
             }
         }
         offers
     }
 
-    /// It also fetches the parents' packages, which the lookup of a hash needs next.
-    async fn prefetch_segments(&self, selections: &[SegmentSelection]) -> Vec<ProvenSegment> {
+    /// Returns the imports by each package hash that has one stored guarantee, unless it is among
+    /// `offers` or this guarantor has its exports.
+    async fn select_stored_parents(
+        &self,
+        job: &Job,
+        offers: &[SegmentSelection],
+    ) -> Vec<SegmentSelection> {
+        let mut keys = job.package.list_dependencies();
+        keys.retain(|&key| {
+            matches!(key, GuaranteeKey::Package(hash) if self.custody.cache.get_package(hash).is_none())
+                && !offers.iter().any(|offer| key.is_match(&offer.guarantees[0]))
+        });
+        if keys.is_empty() || job.is_retry || job.package.import_count() >= MAX_PREFETCHED_IMPORTS {
+            return Vec::new();
+        }
+        let custody = self.custody.clone();
+        let find_all =
+            move || Vec::from_iter(keys.into_iter().map(|key| (key, custody.find_guarantees(key))));
+        let select_sole = |(key, guarantees): (_, Vec<_>)| match &guarantees[..] {
+            [sole] if self.is_retained(sole) => select_imports(job, key, sole),
+            _ => None,
+        };
+        run_blocking(Pool::Short, find_all).await.into_iter().filter_map(select_sole).collect()
+    }
+
+    /// It also fetches the packages of `offers`, which the lookup of a hash needs next.
+    async fn prefetch_segments(
+        &self,
+        selections: &[SegmentSelection],
+        offers: &[SegmentSelection],
+    ) -> Vec<ProvenSegment> {
         let (recovery, options) = (&self.recovery, self.get_fetch_options());
         let fetch_package = |offer: &SegmentSelection| {
             let guarantee = offer.guarantees[0].clone();
             async move { recovery.fetch_package_header(&guarantee, options).await }
         };
-        let packages = join_all(selections.iter().map(fetch_package));
+        let packages = join_all(offers.iter().map(fetch_package));
         let (_, segments) =
             tokio::join!(biased; packages, recovery.fetch_segments(selections, options));
         segments.unwrap_or_default().concat()
     }
+}
+
+/// Returns the imports of `job` that name `key`, if there are any and `guarantee` exports them all.
+fn select_imports(
+    job: &Job,
+    key: GuaranteeKey,
+    guarantee: &VerifiedGuarantee,
+) -> Option<SegmentSelection> {
+    let imports = job.package.contents().import_specs().filter(|import| key == import.root.into());
+    let indices = Vec::from_iter(imports.map(|import| import.index));
+    (*indices.iter().max()? < guarantee.export_count())
+        .then(|| SegmentSelection { guarantees: vec![guarantee.clone()], indices })
 }

@@ -278,6 +278,10 @@ impl LocalSource for Server {
         guarantees.filter(|guarantee| key.is_match(guarantee)).cloned().collect()
     }
 
+    fn get_complete_end(&self, _hash: WorkPackageHash) -> Slot {
+        0
+    }
+
     fn get_refined_package(&self, hash: WorkPackageHash) -> Option<RefinedPackage> {
         let packages = &self.state.lock().packages;
         let found = packages
