@@ -11,3 +11,5 @@ An independent tester of the limits found it. With 30,000 packages of one root, 
 **Cost.** For a key with over 32 rows, the four reports are the newest of those rows, and may not be the newest of all. Rows are in order of their append, so an exact answer needs all of them, or another index format.
 
 **Left.** For the same reason, a page of a survey (CE 225) still reads all rows of its key in the index files that span its slots.
+
+**Measured.** With 5,000 packages and the debug binary, the request took 0.19 s for the common root and 0.10 s for the rare one. The unchanged system test did not get its 30,000 receipts within 600 s on the busy host, and neither did its control.
