@@ -84,6 +84,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Assurances through a validator near the builder](aggregator.md)
 - [Direct pushes or relays, and validators that are down](direct-or-relayed.md)
 - [The shards of a slow cosigner](slow-cosigner.md)
+- [Shards go through the nearest guarantor](shard-claims.md)
 
 ## Storage
 

@@ -59,3 +59,27 @@ Two concurrent commits were rejected on paper: on a slow disk a shard would wait
 ## Certificates
 A batch of 128 or more signatures is split over the CPUs. This was not timed by itself. On one CPU a certificate
 costs what it did; decompressing points in SIMD lanes is untried.
+
+## Small shards at a low rate
+In `repair-full-count` on 32 machines, 57 shards per second reached each validator. A shard waited until 10 ms after the last commit began, so it cost 0.75 syncs and 0.95 ms of CPU time, against 0.40 ms at 680 per second.
+
+A sample at that rate (af91460f, one group, a busy host) counted these per shard: 5.4 context switches, 3.5 `epoll_wait`, 1.9 `recvmmsg`, 1.7 `write`, 1.5 `futex`, 1.4 `pwrite` and 0.7 `fdatasync`. In its profile the sync had 10% of all CPU time, the writes and the check of the file's path 4%, the guarantors' signatures 5%, signing 4%, and sleeping and waking about 12%. All of those are paid per commit, or fall with its size.
+
+| Option | Verdict |
+|---|---|
+| Wait 40 ms always | Not built. It delays every receipt by 20 ms or more on machines that are idle. |
+| Wait longer as timers get late | It existed. Timers are punctual until the CPUs are saturated, which is too late. |
+| Sign on the committing thread | Not built. The reply needs the executor anyway. |
+| **Wait ten times the last commit's duration, between 10 and 40 ms** | Chosen. That duration includes the waits for the disk and for a CPU, so only a busy machine waits longer. |
+
+Ten shards still end the wait, so at 680 per second it grows from 10 ms to at most 15. Shards above 12 KiB, and networks below 300 validators, are not affected. `only_slow_commits_are_shared_at_a_low_rate` counts 241 commits of 4 ms for 600 shards, and 600 with the old rule.
+
+| Measured | Before | After |
+|---|---|---|
+| `cadence-sample --sample-groups 3 --slots 4`, one idle host, three runs in turn: syncs per validator and slot | 592, 595, 591 | 454, 445, 561 |
+| CPU ms of the pool `short` in those | 524, 495, 392 | 465, 466, 350 |
+| Mean ms from the second signature to the receipt | 252, 247, 241 | 250, 250, 239 |
+| `repair-full-count`, slots 0 and 1, one run each on 32 machines: syncs per shard | 0.76 | 0.65 |
+| CPU ms per needed shard | 1.01 | 0.89 |
+
+The runs on 32 machines also differ in other changes, and the second had faster disks, so its commits seldom waited longer. **The aim of 0.5 ms is missed.** A validator whose commits take 1 ms still syncs for nearly every shard, and only a wait on idle machines would change that. The sample took 0.27 ms per package beside refine before and 0.25 after on an idle host, and 0.34 in both while the hypervisor withholds 2 to 5%.

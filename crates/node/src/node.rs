@@ -24,7 +24,7 @@ use crate::{
     },
     connection_ids::record_tagged_ids,
     custody::{Backlog, Bandwidth, Custody, DataDirectory, Retirement, Synchronizer},
-    distribution::{Assurer, Distributor},
+    distribution::{Assurer, ClaimTable, Distributor},
     events::EventSender,
     guarantor::{self, Guarantor},
     ledger::{self, Ledger, LedgerStatus},
@@ -250,6 +250,7 @@ impl Node {
         };
 
         let assurer = Assurer::new(chain.clone(), custody.clone(), signer.clone());
+        let claim_table = Arc::new(ClaimTable::new(&endpoint));
         let distributor = Distributor {
             chain: chain.clone(),
             endpoint: endpoint.clone(),
@@ -260,6 +261,7 @@ impl Node {
             link_mbit: settings.link_mbit.get(),
             silent_relays: Default::default(),
             cosigner_lateness: Default::default(),
+            claim_table: claim_table.clone(),
         };
         let handles = guarantor::Handles {
             chain: chain.clone(),
@@ -313,6 +315,7 @@ impl Node {
             signer,
             assurer,
             aggregator: Arc::default(),
+            claim_table,
             schedule,
             time_floor_service,
             retirement,

@@ -15,7 +15,7 @@ use crate::{
     addresses::Addresses,
     chain::{Chain, ScheduleFollower, TimeFloorService},
     custody::{Custody, Retirement, Synchronizer},
-    distribution::{Aggregator, Assurer, CallServer},
+    distribution::{Aggregator, Assurer, CallServer, ClaimTable},
     guarantor::Guarantor,
     ledger::Ledger,
     reads::Reads,
@@ -60,6 +60,7 @@ pub struct Server {
     pub guarantor: Arc<Guarantor>,
     pub assurer: Arc<Assurer>,
     pub aggregator: Arc<Aggregator>,
+    pub claim_table: Arc<ClaimTable>,
     pub relay: Arc<Relay>,
     pub reads: Reads,
     pub repair: Arc<Repair>,
@@ -81,6 +82,9 @@ impl Server {
         let handle_other = move |call: IncomingCall| match call.kind {
             kind::LEDGER => server.ledger.handle_call(call),
             kind::FIND_GUARANTEES => server.reads.handle_guarantee_call(call),
+            kind::CLAIM_SHARDS => {
+                server.claim_table.handle_call(&server.chain, &call);
+            }
             _ => call.refuse(Refusal::from(Reason::Unsupported).to_stream_code()),
         };
         supervisor.spawn("calls", calls.serve(handle_other));

@@ -44,7 +44,8 @@
 //!
 //! A call of CE 204 has the messages of that stream and then the aggregator's `Option<Validator
 //! Index>`. A call of CE 255 has one message, `Work-Package Hash ++ Assurance`, and no reply. A
-//! call of CE 226 has one message of the ledger's rounds, and an empty reply.
+//! call of CE 226 has one message of the ledger's rounds, and an empty reply. A call of CE 239 has
+//! one message, `ShardClaims`, and no reply.
 
 use std::time::Duration;
 

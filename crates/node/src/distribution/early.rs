@@ -24,7 +24,7 @@ use tokio::time::{sleep, timeout};
 use super::{
     Distributor, GroupView, Presence, ScatterTask,
     plan::get_required_count,
-    targets::{Duty, Target, list_targets},
+    targets::{Duty, Target},
 };
 use crate::{
     limits::Urgency,
@@ -109,7 +109,7 @@ impl Distributor {
         if !is_worthwhile || task.collector.borrow().has_quorum() {
             return;
         }
-        let targets = list_targets(parameters, task.header.core, task.group, task.own_index, None);
+        let targets = self.list_targets(task, None);
         for target in targets.iter().filter(|target| target.duty == Duty::Own) {
             self.queue_rows(task, target.validators.start, |index| {
                 [bundle_shards.get_row(index), segment_shards.and_then(|rows| rows.get_row(index))]
@@ -139,8 +139,9 @@ impl Distributor {
         // The own third is leaving meanwhile, and a timely second signer makes any takeover a duplicate.
         sleep(MIN_TAKEOVER_DELAY.max(shard_time * third_count as u32 / 2)).await;
 
-        let targets = list_targets(parameters, task.header.core, task.group, task.own_index, None);
+        let targets = self.list_targets(task, None);
         let is_absent = |owner| task.group_view.borrow().get_presence(owner) == Presence::Absent;
+        let own_count = targets.partition_point(|target| target.duty == Duty::Own);
         // The shards of an absent owner are no duplicates.
         let absent_owner = task.group.into_iter().find(|&owner| is_absent(owner));
         let validators: Vec<_> = (targets.iter())
@@ -149,7 +150,7 @@ impl Distributor {
             .map(|target| target.validators.start)
             // A late guarantor needs its downlink for the bundle.
             .filter(|validator| !task.group.contains(validator))
-            .take(get_required_count(parameters) - third_count)
+            .take(get_required_count(parameters).saturating_sub(own_count))
             .collect();
         let batch_len = (TAKEOVER_BATCH_DURATION.div_duration_f64(shard_time) as usize).max(1);
         let take_over = async {

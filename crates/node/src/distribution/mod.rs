@@ -3,6 +3,7 @@
 //! | Module | Duty |
 //! |---|---|
 //! | `targets` | Divides the assurers between the three guarantors |
+//! | `claims` | Moves assurers to a nearer or faster guarantor |
 //! | `rows` | Groups the assurers of small shards by relay |
 //! | `early` | Sends shards before their guarantee exists |
 //! | `lateness` | Notices that the co-guarantors are slow |
@@ -21,6 +22,7 @@
 
 mod aggregator;
 mod call_server;
+mod claims;
 mod collector;
 mod deliveries;
 mod early;
@@ -45,6 +47,7 @@ use tokio::{sync::watch, time::Instant};
 pub use self::{
     aggregator::Aggregator,
     call_server::CallServer,
+    claims::ClaimTable,
     collector::{Collector, Provenance},
     early::EarlyShards,
     receive::Assurer,
@@ -63,6 +66,7 @@ pub struct Distributor {
     pub link_mbit: u32,
     pub silent_relays: silent_relays::SilentRelays,
     pub cosigner_lateness: lateness::CosignerLateness,
+    pub claim_table: Arc<ClaimTable>,
 }
 
 /// One guarantor's part in the distribution of one package.

@@ -39,7 +39,7 @@ const OVERDUE_DELAY_FACTOR: u32 = 40;
 /// If a third leaves the uplink within this time, more shards than the quorum needs delay no other.
 pub const MAX_SMALL_THIRD_TIME: Duration = Duration::from_millis(50);
 /// On a faster link, CPU time limits a scatter: an executor that also receives shards sends about this much.
-const MAX_SCATTER_MBIT: u32 = 1_000;
+pub const MAX_SCATTER_MBIT: u32 = 1_000;
 
 /// Returns the time in which a guarantor sends a third of `third_len` bytes.
 pub fn estimate_third_time(third_len: usize, link_mbit: u32) -> Duration {
@@ -256,7 +256,8 @@ impl ScatterPlan {
                     actions.limit_timeout(Some(now + self.timing.backup_delay));
                     continue;
                 }
-            } else if attempt_count > 0 || is_duplicate {
+            } else if attempt_count > 0 || is_duplicate && !state.target.is_ceded {
+                // The first push of a ceded shard is free, so that false claims cannot exhaust the budget.
                 if now >= self.budget_instant && !view.try_retry(state.count_unassured(), urgency) {
                     self.budget_instant = now + backoff.get_delay(0, state.get_seed());
                 }
@@ -406,9 +407,13 @@ impl ScatterPlan {
             (None, _) if state.attempt_count > 0 => return Some(self.start),
             (None, Presence::Absent) => return Some(self.start),
             (None, Presence::Unsigned) => {
-                return Some(self.median_instant? + self.timing.forward_delay);
+                let instant = self.median_instant?.max(self.start + state.target.min_reply_time);
+                return Some(instant + self.timing.forward_delay);
             }
-            (None, Presence::Signed) => self.start,
+            (None, Presence::Signed) => {
+                let min_timeout = 2 * (state.target.min_reply_time + self.timing.forward_delay);
+                return Some(self.start + self.get_expectation_timeout()?.max(min_timeout));
+            }
         };
         Some(push_start + self.get_expectation_timeout()?)
     }
@@ -582,6 +587,22 @@ mod tests {
         model.is_budget_empty = false;
         let deadline = start + parameters.slot_duration() + plan.timing.push_retry_delay;
         assert!(plan.poll(deadline, &model).pushes.len() >= 341);
+    }
+
+    #[test]
+    fn ceded_shards_are_taken_over_without_a_retry_budget() {
+        let start = Instant::now();
+        let mut plan = build_plan(GROUP[0], false, start);
+        for TargetState { target, .. } in &mut plan.targets[41..341] {
+            (target.owner, target.duty, target.is_ceded) = (GROUP[1], Duty::FirstBackup, true);
+            target.min_reply_time = 2 * LATENCY;
+        }
+        let mut model =
+            Model { signers: GROUP.to_vec(), is_budget_empty: true, ..Model::default() };
+        model.assured.extend(plan.poll(start, &model).pushes.iter().map(|push| push.validators[0]));
+        let push_counts =
+            [1, 4, 5].map(|count| plan.poll(start + count * LATENCY, &model).pushes.len());
+        assert_eq!(push_counts, [0, 0, 300]);
     }
 
     #[test]

@@ -17,7 +17,7 @@ use super::{
     reachability::Reachability,
     refusals::{RefusalCause, Refusals},
     rows::{Rows, is_relayed},
-    targets::{Duty, list_targets},
+    targets::Duty,
 };
 use crate::{
     limits::{LoadMonitor, Urgency},
@@ -118,12 +118,12 @@ impl Distributor {
         shards: Arc<EncodedPackage>,
         cosigner_wait: Duration,
     ) -> Result<(), Reason> {
-        let ScatterTask { header, group, own_index, mut group_view, collector, .. } = task;
         let (parameters, timing) = (self.chain.parameters(), self.chain.timing);
         let start = Instant::now();
         let is_relayed = is_relayed(&*self.chain, self.shard_relay, &guarantee);
         let rows = is_relayed.then(|| Rows::new(parameters));
-        let mut targets = list_targets(parameters, header.core, group, own_index, rows);
+        let mut targets = self.list_targets(&task, rows);
+        let ScatterTask { group, own_index, mut group_view, collector, .. } = task;
         task.early_pushes.claim_targets(&mut targets);
         let third_len = guarantee.get_commitment(parameters).get_shard_len()
             * usize::from(parameters.validator_count / 3);

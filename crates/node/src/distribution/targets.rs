@@ -1,6 +1,6 @@
 //! Divides the assurers between the three guarantors, each of which derives the same division.
 
-use std::ops::Range;
+use std::{ops::Range, time::Duration};
 
 use coreguard_protocol::{CoreIndex, Group, Parameters, ValIndex};
 
@@ -9,9 +9,13 @@ use super::Rows;
 /// What one push covers: a row if shards are relayed, otherwise one validator.
 pub struct Target {
     pub validators: Range<ValIndex>,
-    /// The guarantor in whose third it lies.
+    /// The guarantor that has claimed it, or else the one in whose third it lies.
     pub owner: ValIndex,
     pub duty: Duty,
+    /// Whether it lies in this guarantor's third, and another has claimed it.
+    pub is_ceded: bool,
+    /// Replaces a shorter median of the own targets' reply times, which claims make unrepresentative.
+    pub min_reply_time: Duration,
 }
 
 /// This guarantor's rank among the three that can push to a target.
@@ -54,7 +58,7 @@ pub fn list_targets(
                 index if index == first_backup => Duty::FirstBackup,
                 _ => Duty::SecondBackup,
             };
-            Target { validators, owner, duty }
+            Target { validators, owner, duty, is_ceded: false, min_reply_time: Duration::ZERO }
         })
         .collect();
     targets.sort_by_key(|target| target.duty);

@@ -137,6 +137,7 @@ impl Driver {
     ) -> Result<(), RequestError> {
         let reservation = self.scheduler.reserve(job.claim, job.read(JobState::get_group_progress));
         let mut scatter_task = job.to_scatter_task(bundle);
+        self.distributor.announce_claims(job.assignment.group, job.assignment.own_index);
         let computation = Computation {
             chain: &self.chain,
             refiner: &self.refiner,

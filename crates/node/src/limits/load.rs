@@ -104,6 +104,11 @@ impl LoadMonitor {
         self.get_local_delay().max(self.replies.get_delay())
     }
 
+    /// Returns the mean of [`Self::get_queueing_delay`] over about 13 s.
+    pub fn get_long_term_delay(&self) -> Duration {
+        *self.long_term_delay.lock()
+    }
+
     fn get_local_delay(&self) -> Duration {
         self.mean_lag.lock().saturating_sub(HEALTHY_LAG)
     }

@@ -45,6 +45,8 @@ pub const WATCH_PACKAGE: u8 = 201;
 pub const RESUME_SHARE: u8 = 202;
 /// `-> Work-Package Hash`, then any number of `-> GroupUpdate`, between co-guarantors.
 pub const UPDATE_GROUP: u8 = 203;
+/// `-> ShardClaims`, between co-guarantors. It exists only as a call, which has no reply.
+pub const CLAIM_SHARDS: u8 = 239;
 /// `-> ReportGuarantee`, `-> Bundle Shard`, `-> [Segment Shard]`, `-> Justification`, `<- Assurance`.
 pub const PUSH_SHARD: u8 = 204;
 /// `-> EarlyShardHeader`, `-> Bundle Shard`, `-> [Segment Shard]`, `-> Justification`,

@@ -42,8 +42,8 @@ use bytes::Bytes;
 use coreguard_coding::{Commitment, Shard};
 
 use crate::{
-    Assurance, Certificate, CoreIndex, Mappings, Parameters, Refusal, ReportGuarantee, Signature,
-    ValIndex, WorkPackageHash, WorkReportHash,
+    Assurance, Certificate, CoreIndex, Group, Mappings, Parameters, Refusal, ReportGuarantee,
+    Signature, ValIndex, WorkPackageHash, WorkReportHash,
     codec::{self, Decode, Encode},
 };
 
@@ -207,6 +207,27 @@ pub enum ShareRoute {
 pub struct ReportSignature {
     pub report_hash: WorkReportHash,
     pub signature: Signature,
+}
+
+/// The message of CE 239, which a guarantor sends before each refine. It replaces the sender's last one,
+/// and holds for two slots.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct ShardClaims {
+    /// The guarantors to whose packages it applies.
+    pub group: Group,
+    /// By validator: the sender's least round-trip time, or 255 if they are not connected.
+    pub round_trips: Vec<u8>,
+    /// How long the sender's tasks wait for a CPU.
+    pub queueing_delay: u8,
+    /// The claims hold only for packages whose bundle shard and segment shards have at most this length.
+    pub max_shard_len: u32,
+    /// The validators outside the sender's third whose shards it will push at once.
+    pub validators: Vec<ValIndex>,
+}
+
+impl ShardClaims {
+    /// The unit of `round_trips` and `queueing_delay`.
+    pub const TIME_UNIT: std::time::Duration = std::time::Duration::from_millis(2);
 }
 
 /// What a guarantor tells its co-guarantors about one package.

@@ -61,6 +61,7 @@ mod retired_rosters;
 mod scans;
 mod schedule;
 mod schedule_conflicts;
+mod shard_claims;
 mod shard_relays;
 mod signing;
 mod silent_holders;
