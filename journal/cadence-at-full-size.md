@@ -180,3 +180,9 @@ Six rollups on four machines that lost 51 to 66% of their CPU time had 638 of th
 `target-internet` ran once on each of 53d4f54d and 7ca1b54f, both without LTO, and `target-two-cpus` once with it. [The manual](../docs/performance.md#maximum-packages) has the results. The medians are equal within 3%, so the halves show no gain there. The executor took 538 ms per slot against 510, and the pool `short` 163 against 117, which the ledger's six blocks per slot can explain. During `target-two-cpus` one machine stopped answering, and its summary and another's are missing.
 
 The two clusters used 783 core-hours.
+
+## Questions for the machines after 0.4.0
+A chain now has flow control, guarantors push small shards by distance, commits are shared, and dead leaders are skipped. One host has neither 680 packages per second nor unevenly starved machines.
+
+1. Does `target-cadence` hold every invariant and reach its figures, against e94e9b63 on the same machines?
+2. Where does the time of `target-internet` go, and why are its last packages last?
