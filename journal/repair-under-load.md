@@ -39,11 +39,16 @@ The other uses of `pace_background` on this path are the search for a damaged gu
 
 With 36 validators that return over 33 s, the streams are 1.02 times the least, and 5.98 times without the cache. The excess in the table comes from groups whose first repairer is still down when the first recipients ask. CPU time was not measured: the simulation charges a fixed cost per job.
 
+## On 32 machines
+
+One run had the changes above, except the order of gaps and the retry of events. It restored 93% of the shards by slot 42, where af91460f restored 3%, and the reads passed. It still failed: some packages had 683 holders, and the heavy packages inside their slot fell from 84% to 71%. The ledger stalled for 40 s and more in that run, and repair waits for its events.
+
+Slots 23 to 42 had about 590,000 CE 231, which is nine times the least work, or 1,700 batches for about 190 groups. **A wrong guess** was that whole slots leave nothing to merge. A batch had only the packages of one request, and the likely cause is that after late pushes each validator lacks other packages of a slot. The simulation has no such pushes. A batch now takes all pending packages of its slot, except those of senders that are far ahead of their share. **That change is not measured.** Its cost is that a repairer without the guarantees fails the whole merged batch for one false target.
+
 ## Options that were not built
 
 | Option | Why it lost |
 |---|---|
-| Merge all pending requests of a group into one batch | One false target would fail the download for all. With whole slots there is little to merge. |
 | Let the repairer rebuild its whole group unasked | One late push would cost 170 packages. |
 | Order single slots by a sample of peers | Liars could give each recipient another order, and each would then pay R shards for one. Whole gaps leave them few choices. |
 | `TransferWindow` for the replies | Requests wait at repairers for up to a minute, so a window on them would idle the link. A window on the replies lets a few repairers that stall block all others. |

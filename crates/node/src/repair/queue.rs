@@ -13,7 +13,10 @@ use std::{
     time::Duration,
 };
 
-use coreguard_protocol::{Public, messages::RepairTarget};
+use coreguard_protocol::{
+    Public,
+    messages::{MAX_REPAIR_DOWNLOAD_LEN, MAX_REQUESTED_POSITIONS, RepairTarget},
+};
 use tokio::time::Instant;
 
 /// Twice what a correct validator has open, since its cancellations can be late.
@@ -69,7 +72,7 @@ pub struct Batch {
     pub targets: Vec<RepairTarget>,
     /// The validators that have asked for any of them.
     pub peers: BTreeSet<Public>,
-    /// The one whose request names all of them.
+    /// The one whose turn it is.
     pub first_peer: Public,
     pub cost: usize,
 }
@@ -151,12 +154,13 @@ impl<T> Queue<T> {
             .min()
     }
 
-    /// Starts the packages of the first ready request. `get_cost` returns the cost of some targets
-    /// for a number of recipients.
+    /// Starts the packages of the first ready request, and others that can share its download.
+    /// `get_cost` returns the cost of some targets for a number of recipients.
     pub fn start_batch(
         &mut self,
         now: Instant,
         get_cost: impl Fn(&[RepairTarget], usize) -> usize,
+        get_download_len: impl Fn(&RepairTarget) -> usize,
     ) -> Option<Batch> {
         let (&(first_peer, _), request, _) = (self.iterate_pending())
             .filter(|(_, request, job)| request.is_awaited || job.ready_time <= now)
@@ -165,7 +169,11 @@ impl<T> Queue<T> {
                 let newest = request.pending.last();
                 (self.get_charge(peer) + delay, Reverse(job.peer_count), Reverse(newest))
             })?;
-        let targets = Vec::from_iter(request.pending.iter().copied());
+        let mut targets = request.pending.clone();
+        if !request.is_awaited {
+            self.extend_batch(&mut targets, first_peer, get_download_len);
+        }
+        let targets = Vec::from_iter(targets);
         let mut waiters = BTreeSet::new();
         for target in &targets {
             let job = self.jobs.get_mut(target).expect("a pending target has a job");
@@ -195,6 +203,38 @@ impl<T> Queue<T> {
             self.add_charge(peer, share.ceil() as usize);
         }
         Some(Batch { targets, peers, first_peer, cost })
+    }
+
+    /// Adds the pending packages of the same anchor slot to `targets`, up to the limits of one request.
+    /// After late pushes each validator lacks other ones, and each download costs R streams. A sender
+    /// that is far ahead of `first_peer` in its share waits for its own turn.
+    fn extend_batch(
+        &self,
+        targets: &mut BTreeSet<RepairTarget>,
+        first_peer: Public,
+        get_download_len: impl Fn(&RepairTarget) -> usize,
+    ) {
+        let mut total_len: usize = targets.iter().map(&get_download_len).sum();
+        let Some(slot) =
+            targets.first().filter(|_| total_len > 0).map(|first| first.position.anchor_slot)
+        else {
+            return;
+        };
+        let max_charge = self.get_charge(first_peer) + self.awaited_credit;
+        for (&(peer, _), request, _) in self.iterate_pending() {
+            let same_slot =
+                request.pending.iter().take_while(|each| each.position.anchor_slot == slot);
+            for target in same_slot.filter(|_| self.get_charge(peer) <= max_charge) {
+                if targets.contains(target) {
+                    continue;
+                }
+                total_len += get_download_len(target);
+                if targets.len() >= MAX_REQUESTED_POSITIONS || total_len > MAX_REPAIR_DOWNLOAD_LEN {
+                    return;
+                }
+                targets.insert(*target);
+            }
+        }
     }
 
     /// Counts `cost` against the share of `peer`.
@@ -260,7 +300,11 @@ mod tests {
         }
 
         fn start_next(&mut self) -> Option<Slot> {
-            Some(self.queue.start_batch(self.now, |_, _| COST)?.targets[0].position.anchor_slot)
+            Some(
+                self.queue.start_batch(self.now, |_, _| COST, |_| COST)?.targets[0]
+                    .position
+                    .anchor_slot,
+            )
         }
 
         /// Returns the peers that got the package of `slot`, and removes their requests.
@@ -305,6 +349,18 @@ mod tests {
             (harness.now, peer) = (harness.now + QUIET_PERIOD / 2, peer + 1);
         }
         assert_eq!(harness.now - start, QUIET_PERIOD * MAX_QUIET_PERIOD_COUNT);
+    }
+
+    #[test]
+    fn packages_of_one_slot_share_a_download_unless_their_sender_is_ahead_of_its_share() {
+        let mut harness = Harness::new();
+        harness.queue.add_charge([3; 32].into(), 2 * COST);
+        for (peer, slot) in [(0, 5), (1, 5), (2, 4), (3, 5)] {
+            let targets = vec![RepairTarget { core: peer.into(), ..build_target(slot) }];
+            harness.queue.insert(harness.now, [peer; 32].into(), targets, false, 1, peer);
+        }
+        let batch = harness.queue.start_batch(harness.now + QUIET_PERIOD, |_, _| COST, |_| COST);
+        assert_eq!(Vec::from_iter(batch.unwrap().targets.iter().map(|each| each.core)), [0, 1]);
     }
 
     #[test]

@@ -128,7 +128,12 @@ impl Repair {
                     };
                     download_cost.max(self.get_cost(targets) * recipient_count)
                 };
-                (queue.start_batch(now, get_cost), queue.get_ready_time(now))
+                let get_download_len =
+                    |target: &RepairTarget| match self.cache.lock().contains(target) {
+                        true => 0,
+                        false => target.get_download_len(self.chain.parameters()),
+                    };
+                (queue.start_batch(now, get_cost, get_download_len), queue.get_ready_time(now))
             };
             match (batch, ready_time) {
                 (Some(batch), _) => {
