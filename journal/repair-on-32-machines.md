@@ -8,3 +8,6 @@ One host cannot run `repair-full-count`, which needs about 100 CPUs. The [first 
 
 ## Questions for the second 32 machines
 Repair now has a minimum share and a cache, refused pushes are not repeated, small shards share commits, and the leader limits its single statements. Does the repair end within 20 slots, and does the ledger keep up through both returns?
+
+## Questions for the third 32 machines
+Repair now starts with the gaps that most validators share and merges batches, and busy CPUs no longer cause calls to aggregators. Do `repair-full-count` and `long-outage` pass, and does `repair-busy` keep every invariant?
