@@ -17,6 +17,8 @@ TESTBED = os.environ.get("COREGUARD_TESTBED", BINARY.with_name("coreguard-testbe
 # The testbed allows 81 s for 523,000 handshakes, which is too short if a hypervisor withholds CPU time.
 SHARED_HOST_STARTUP_SECS = 220
 MAX_STOLEN_SHARE = 0.15
+# On such a host, a third of the load leaves receipts and blocks for the invariants to check.
+SHARED_HOST_SLOT_MS = 18_000
 FULL_VALIDATOR_COUNT = 1023
 SCENARIOS = [
     pytest.param(path, id=path.stem, marks=[EXPECTED_FAILURE] * (path in list_known_issue_paths()))
@@ -61,9 +63,12 @@ def test_invariants_hold_at_full_count(capfd):
     """Overload at 1,023 processes appears in no smaller run."""
     path = SCENARIO_DIRECTORY / "full-count.toml"
     start_time = str(int(time.time()) + SHARED_HOST_STARTUP_SECS)
-    start_ticks = read_cpu_ticks()
+    options = ["--slots", "9", "--invariants-only", "--start-time", start_time]
+    stolen, demanded = start_ticks = read_cpu_ticks()
+    if stolen > MAX_STOLEN_SHARE * demanded:
+        options += ["--slot-ms", str(SHARED_HOST_SLOT_MS)]
     try:
-        assert run_scenario(path, "--slots", "9", "--invariants-only", "--start-time", start_time)
+        assert run_scenario(path, *options)
     except (AssertionError, SetupError):
         stolen, demanded = map(operator.sub, read_cpu_ticks(), start_ticks)
         output = "".join(capfd.readouterr())
