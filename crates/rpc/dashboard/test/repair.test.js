@@ -107,7 +107,14 @@ test("a refill degrades the network, and does not change the state of a certifie
     texts.push(await page.innerText("#details"));
   }
   assert.match(texts.join("\n"), /Certified, timing unknown\. The ledger has certified it\./);
-  // A slow holder can miss one poll.
-  await waitUntil(async () => (await devnet.fetchStatus({ sampleCount: 1 }))?.fewest_holders === 4);
-  await waitUntil(async () => (await devnet.fetchMetric(0, "fewest_holders")) === 4);
+  // A slow holder can miss one poll, but no poll may count more holders than exist.
+  for (const fetchCount of [
+    async () => Number((await devnet.fetchStatus({ sampleCount: 1 }))?.fewest_holders),
+    () => devnet.fetchMetric(0, "fewest_holders"),
+  ])
+    await waitUntil(async () => {
+      const count = await fetchCount();
+      assert(!(count > 4), `fewest_holders is ${count}`);
+      return count === 4;
+    });
 });
