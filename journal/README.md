@@ -35,6 +35,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [The ledger's cost at full count](ledger-cost.md)
 - [The switch to the ledger](ledger-switch.md)
 - [Slow leaders of the ledger](slow-leaders.md)
+- [Dead leaders of the ledger](dead-leaders.md)
 - [Completeness follows the ledger](completeness.md)
 - [Retention and expired roots on the ledger](retention.md)
 - [The schedule in the ledger](ledger-schedule.md)
@@ -82,6 +83,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Hedged fetch: fixed or adaptive over-asking](hedged-fetch.md)
 - [Imports from slow and distant sources](slow-sources.md)
 - [Assurances through a validator near the builder](aggregator.md)
+- [Shards go through the nearest guarantor](shard-claims.md)
 - [Direct pushes or relays, and validators that are down](direct-or-relayed.md)
 - [The shards of a slow cosigner](slow-cosigner.md)
 - [Shards go through the nearest guarantor](shard-claims.md)
@@ -93,6 +95,8 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [The cost of storing a shard](group-commit.md)
 - [Unreadable blocks](unreadable-blocks.md)
 - [The network repairs a package once](repair.md)
+- [Repair under load](repair-under-load.md)
+- [Repair on 32 machines](repair-on-32-machines.md)
 - [The bytes and the index of 1.65 billion small entries](entry-size.md)
 - [Publishing a file once instead of twice](transposed-publish.md)
 

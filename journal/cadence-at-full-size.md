@@ -186,3 +186,72 @@ A chain now has flow control, guarantors push small shards by distance, commits 
 
 1. Does `target-cadence` hold every invariant and reach its figures, against e94e9b63 on the same machines?
 2. Where does the time of `target-internet` go, and why are its last packages last?
+
+## faf2d890 against e94e9b63
+Many machines: the same 256 ran `target-cadence --mtu 1452` on faf2d890, then on e94e9b63, and then `target-internet` on faf2d890. **Each ran once,** without LTO, because three pairs exceed the budget. All summaries exist, and every invariant holds, the third included. The hypervisor withheld 11 and 13% of the median machine's CPU time, and 38 and 42% at p90. It starved other machines in each run.
+
+| ms from the due time, no faults | p50 | p90 | p99 | Last | e94e9b63: p50; p99; last | Limit: p50; p99 |
+|---|---|---|---|---|---|---|
+| The second signer has admitted it | 64 | 114 | 238 | 14,517 | 64; 228; 7,278 | 42; 90 |
+| It has the bundle | 75 | 133 | 423 | 14,989 | 75; 404; 9,664 | 49; 117 |
+| It has refined | 128 | 221 | 502 | 15,099 | 129; 481; 9,722 | 90; 204 |
+| It has signed | 135 | 233 | 533 | 15,105 | 136; 499; 9,744 | |
+| **The builder has the receipt** | **320** | **459** | **880** | 15,359 | 344; 860; 10,203 | **198; 354** |
+| The same with 200 down | 365 | 495 | 741 | 7,231 | 388; 894; 6,760 | 257; 363 |
+
+| Mean ms, no faults | Fastest 90% | Slowest 1% | e94e9b63: fastest 90% |
+|---|---|---|---|
+| Sending or retrying, until admission | 64 | 3,024 | 64 |
+| Sending the input, and waiting for the parent and imports | 10 | 450 | 11 |
+| Computing: refine and coding | 46 | 68 | 46 |
+| Waiting for a CPU | 11 | 26 | 11 |
+| The signing log | 4 | 51 | 4 |
+| Signatures, shards, disks and assurances | **174** | 616 | **204** |
+
+In each second, a validator computed for 387 ms (executor 166, verifying and storing 105, refine 100), waited 171 ms for a CPU, synced for 191 and sent for 40. With e94e9b63 those were 394, 198, 248 and 41. It sent 10% fewer datagrams, made 24% fewer syncs, and used 350 MB of memory against 336.
+
+**Why the last were last.** 82% of the slowest 1% had their builder or signer on a saturated machine, against 3% of the fastest 90%. Two machines that lost 78 and 67% of their CPU time had 160 of the 183 late blocks. The worst chain fell 15 s behind, and caught up at about 350 ms per block once its machine ran again. Of the slowest 1%, 12% were sent as several packages, against 32% with e94e9b63. So the flow control ends the duplicates, but no run shows that it shortens a stall.
+
+| Measure | Required | faf2d890 | e94e9b63 | What stands in the way |
+|---|---|---|---|---|
+| Heavy blocks within 1 s: no faults; 200 down | 99% | **98.3%**; 99.2% | 98.6%; 98.8% | The builder's own machine. Builders that lost under half had 99.8%; 99.4%, and with e94e9b63 99.8%; 99.5%. No validator can send a block that its builder has not uploaded. |
+| Median; p99 | 300; 700 | **320; 880** | 344; 860 | The next row, and 22 ms until admission beyond the limit. The p99 is the starved builders'. |
+| From the second signature to the receipt | 150 | **174** | 204 | [Trips leave 140](shard-claims.md#what-stands-in-the-way), and wake-ups add 30. |
+| p99 to finality of heavy blocks: no faults; 200 down, s | 5; 10 | **7.1**; 6.1 | 5.1; 5.0 | It includes the late receipts; light blocks took 4.7 s. With 200 down, two blocks took 3.1 and 5.8 s, against 3.6 and 3.0. The pings of leaders show no gain here, and a loss is not excluded. |
+| CPU time per package beside refine, ms | 0.25 | **0.42** | 0.43 | Fewer syncs and datagrams did not lower it. A sample needs 0.25 on an idle host and 0.34 with 2 to 5% withheld, so much of it is the price of a wake-up on these machines. The link emulation is in it too. |
+| The same at 57 packages per second ([32 machines](repair-on-32-machines.md)) | 0.5 | **0.9** | 0.9, on other machines | Shards are 18 ms apart, so 0.6 of them still have their own sync. Sharing more needs a longer wait. |
+
+**A wrong guess** was that the commit and its hand-overs made most of the 199 ms. It was geography.
+
+### Where the time of maximum packages goes
+`target-internet` had a p99 less refine of 2,699 ms for `data` and 2,314 for `imports`, where 1,800 is required. Nothing on their path had changed, and e94e9b63 had 2,619 and 2,491 on other machines. The hypervisor withheld 6% of the median machine's CPU time, and 22% at p90.
+
+| ms from the due time, with 1,000 of refine | p50 | p90 | p99 | Last | Limit: p50; p99 |
+|---|---|---|---|---|---|
+| The second signer has admitted it | 47 | 102 | 147 | 814 | 42; 90 |
+| It has the bundle | 445 | 746 | 1,266 | 7,601 | 426; 474 |
+| It has refined | 1,616 | 2,052 | 2,803 | 8,895 | 1,426; 1,474 |
+| It has signed | 1,761 | 2,217 | 3,011 | 9,012 | |
+| **The builder has the receipt** | **2,341** | **2,893** | **3,641** | 9,716 | **1,917; 2,039** |
+
+| Mean ms | Fastest 90% | Slowest 1% |
+|---|---|---|
+| Until admission | 51 | 103 |
+| Sending the input and the imports | 404 | **1,707** |
+| Computing: refine; coding | 1,069; 102 | 1,151; 114 |
+| Waiting for the one CPU | 138 | **594** |
+| Signatures, shards, disks and assurances | 571 | 698 |
+
+In each second, a validator computed for 333 ms (refine and coding 198, executor 92), waited 85 ms for a CPU, synced for 43 and sent for 108, paced at 412 of its 500 Mbit/s. It lost 1.0% of its bytes.
+
+**Why the last were last.** The bundle makes two thirds of their excess, and the wait for the CPU a quarter: a late refine shares its one CPU with the shards of all the punctual cores. No machine was saturated, but the tail follows the hypervisor.
+
+| Most CPU time withheld from the builder or a signer | Packages | p50; p90; p99, less refine |
+|---|---|---|
+| Below 10% | 1,325 | 1,250; 1,611; 2,040 |
+| 10 to 25% | 1,406 | 1,410; 1,950; 2,541 |
+| More | 329 | 1,616; 2,421; 3,710 |
+
+So even the quiet machines miss 1,800. The likely cause of slow bundles is [loss in the tunnels of a paused machine](bundle-tail.md), which this run did not trace. Nothing was tried against it, and `target-two-cpus` did not run.
+
+The cluster used 458 core-hours, of which 140 went into its start and the copy of the binaries. Node 0's validators were ready 8 s after their command, so a lead of 30 s should do in place of 70. The next run can start on other ports while the last one is checked.

@@ -324,8 +324,6 @@ An independent reader, a developer who did not write it, judged that skip by rea
 - **A stricter form** would not skip. It would multiply `--slot-ms` and the time to start by a factor that follows from the withheld share, and require every invariant, the sixth included. The factor is unmeasured. It is above 1 / (1 − share), because e94e9b63 gave 2% of its receipts with 60% of the CPU time.
 
 ## The dashboard's tests after the refusal by CI
-**No second reader has judged these yet.**
-
 "a refill degrades the network, and does not change the state of a certified package" failed in CI: for 120 s the details lacked "Certified, timing unknown. The ledger has certified it." CI's report cut off the text that they had, so `waitForText` now prints that first.
 
 **The failure did not recur** in 36 runs of the test, or in 218 further refills, on two shared CPUs and at a high priority. By reading, two causes remain. The first is a fault of the test: the page has that sentence only below a quorum of holders, and a refilling validator regains its first shard at once, whatever its `repair_mbit`. The test assumed that this is never the oldest package's. Nothing promises that, since repair starts with the guarantees that it has so far. The package that was first had 5 or 6 holders within seconds in most of those refills. The second cause would be a validator that lacks the ledger's decision after a restart, which no lookup showed. The new test fails on that one too.
@@ -340,7 +338,7 @@ An independent reader, a developer who did not write it, judged that skip by rea
 A refill of a recoverable package cannot be stopped from outside while its validator counts as working. So both backlogs are instead larger than `repair_mbit = 1` lets a validator fetch within the tests' timeout.
 
 ### Three new tests of the CLI
-Two of them failed on two CPUs that it shared with three other networks, on a host with a load above 100. No second reader has judged these changes. Only their setup changed.
+Two of them failed on two CPUs that it shared with three other networks, on a host with a load above 100. Only their setup changed.
 
 | Test | Change | Why |
 |---|---|---|
@@ -348,3 +346,37 @@ Two of them failed on two CPUs that it shared with three other networks, on a ho
 | `unread_reply_counts_towards_max_gets`, and as a precaution `text_of_an_archive_reaches_no_reply` | They repeat their one put after status 503. | Only four validators had confirmed in time that they were synced. |
 
 Two tests with an earlier setup also failed under such load, and are unchanged: `programs_and_their_errors_are_certified_and_audited` in 3 of 26 runs, and the dashboard's "a core without two guarantors is stalled" once. Overloaded guarantors refused their packages until they expired.
+
+## The second reader's verdict on af91460f..32abc1a0
+An independent tester judged these by reading. The refill test now has the assertion that it asks for. The waits for the two metrics of the backlog remain.
+
+### "The dashboard's tests after the refusal by CI"
+
+| Test | Verdict |
+|---|---|
+| a refill degrades the network | **Stricter for the state, weaker for the counts.** Nine packages must be "Certified, timing unknown", each tied to its hash, and `details.js` prints the ledger's sentence only below a quorum of holders, so requiring it of one is right. But `status` and the metric now have 120 s each to show 4 once. A wrong first value passes, **also one above 4, which is a false assurance** and which the stated reason (a slow holder misses a poll) cannot cause. Fix: assert `<= 4` on every value inside both waits. |
+| the fewest holders, the backlog and its remaining time | **As strict, with one small loss.** `fewest_holders !== null` is stricter, since `Number(null) < 12` passed. The bounds are still asserted on the first complete result. `live_count === 12` and the four metrics are now awaited for 120 s, so a metric that is wrongly 0 for a while passes. That is justified for the two remaining times, which need a recent commit, but not for `missing_bytes` and `network_missing_shards`. |
+| Both: an expired package is replaced | **Acceptable.** Only that error is retried, and submission is not their subject. An expired attempt can leave a stored guarantee, so `missing_shard_count <= 3 * MISSED_PACKAGE_COUNT` could fail falsely after a replacement. |
+| a core that refuses packages; an overload outlasts its rotation | **As strict.** The assertions are unchanged. They no longer reach `RateLimited` through the byte cost at the default budget, only through the count. |
+| `ledger.test.js`, `page.js` | Stricter: a `todo` became an assertion. `waitForText` changes only its message. |
+| CLI: `receipt_and_proof_of_a_retired_roster_…` | **As strict for its subject.** It no longer shows that `proof` succeeds at once after a receipt. |
+| CLI: the two tests of `nitro.rs` | **As strict for their subjects.** Only 503 is retried. `text_of_an_archive_reaches_no_reply` now stores through the put route, not `store_message`, which the journal does not say. |
+
+### Simulation, ledger and other existing tests
+
+| Test | Verdict |
+|---|---|
+| `invented_entry_does_not_list_the_package_of_another_core` | **Same assertions, on a narrower setup.** The old entry had no holder and was forwarded late by one liar, so it was undecided only because no block listed it again. Now 3 of 6 claim it, which is beyond the fault bound but gives the same `Undecided` event without depending on timing. It uses a hook in place of the wire. `forwarded_entries_of_unsettled_slots_are_not_listed` covers the refusal, and the unchanged `report_that_only_some_voters_hold_is_forwarded_and_dropped` covers forwarding. The change is recorded only in the bug's file, not in `changed-tests.md`. |
+| `sync/restarts.rs`, `delay_timers` 60/67 ms to 64/71 ms | **Stricter** (stalled 90.1% for 89.6%, and its commit says that the load monitor's samples missed the old period). It is a change of a fault test's timing that `changed-tests.md` does not list. |
+| `split_statements.rs` (`lead_round`) | **As strict.** The random draws of other cores are unchanged, and core 300 gets a bare quorum. |
+| `recovery/lookups.rs`, 128 + 1 to 80 + 1 requests | **As strict as a count**, which is still exact. It records a smaller sample, whose safety `fast_validators_without_a_certified_report_…` checks on one seed only. Not listed in `changed-tests.md`. |
+| `recovery/cluster/server.rs` | `get_complete_end` returns 0, so no test of that crate takes the new shortcut for a closed slot. |
+| `repair/collection.rs`, `queue.rs` (unit tests) | As strict; one more assertion. |
+| `scans.rs`, `tickets/fixture.rs` | Helpers were extracted without a change of behavior. |
+| `random/episodes.rs` | Stricter: restarted validators must assure. |
+| `correct_leaders.rs`, `round_rules.rs`, `slow_leaders.rs`, `silent_holders.rs`, `status.rs`, `imports.rs`, `repair.rs`, `failures.rs`, `long_history.rs`, `delivery.rs`, `test_files.py` | Only additions. |
+
+3cc00d00 landed after this reading. It only adds a unit test to `repair/queue.rs`, and an argument to its harness.
+
+## Longer slots at full count on a starved host
+`test_invariants_hold_at_full_count` now runs with slots of 18 s if the hypervisor has withheld over 15% since the host's start, as the reader above proposed. On such a host it then passed with every invariant and all 3,060 receipts, where it had been skipped. The skip remains for a host that is still too slow. With its slots of 6 s, af91460f passed three runs of three on an idle host, as did e94e9b63, with 734 and 730 CPU-seconds at the median, and a p99 of 933 ms against 806.
