@@ -1,6 +1,6 @@
 # A successor stops following the ledger on a slow link (open)
 
-An independent tester of the repair found it ([report](reports/slow_handover_stalls_ledger.md)). A successor behind 10 Mbit/s fell 25 to 30 s behind the ledger during its handover, in five runs of five.
+An independent tester of the repair found it ([report](reports/slow-handover-stalls-ledger.md)). A successor behind 10 Mbit/s fell 25 to 30 s behind the ledger during its handover, in five runs of five.
 
 **Cause,** by reading. Twelve copies queue at one predecessor. Those that have not begun after 15 s time out, so the predecessor counts as silent, and their shards are requested from all repairers at once. Since [the fix of slow refills](slow-link-stalls-refill.md), those replies no longer time out while they advance, and they crowd out the ledger's.
 
