@@ -53,3 +53,8 @@ Still there to remove: the third guarantor's poll, and up to 900 requests per se
 
 ## Wrong guess
 That the widening was the whole cause. Without it the network no longer collapsed, but 14,000 streams per second still saturated the host.
+
+## The merged code fails
+e29aff99, which also has the [shard claims](shard-claims.md) and the ledger's changes, **failed three runs of three** on another host of 32 CPUs. 911, 156 and 89 of 2,700 packages got no receipt, and 0, 21 and 12% took under 1 s. The validators used 24 CPUs, and the host's CPUs waited 210, 125 and 64 s for the hypervisor in those runs, each of which also had other scenarios.
+
+The control by root did not run there, so the cause is open: that host may have been too slow for either, or the claims may move shards in vain near saturation. Either way an overload of this scenario still feeds itself. Next, run root and hash in turn on one host, with and without the claims.

@@ -9,3 +9,5 @@ The author of `scenarios/imports-by-hash.toml` found it: among 297 validators wi
 **Tests.** `imports::lookups` in the simulation, and `slow_replies_do_not_widen_the_sample_for_a_package_hash` in `recovery`.
 
 **Left.** Every package now gets its receipt, but one run of three had only 93.6% within 1 s, where the scenario requires 99%.
+
+**Still open.** The merged code [failed three runs of three](../imports-by-hash.md#the-merged-code-fails).
