@@ -58,3 +58,5 @@ That the widening was the whole cause. Without it the network no longer collapse
 e29aff99, which also has the [shard claims](shard-claims.md) and the ledger's changes, **failed three runs of three** on another host of 32 CPUs. 911, 156 and 89 of 2,700 packages got no receipt, and 0, 21 and 12% took under 1 s. The validators used 24 CPUs, and the host's CPUs waited 210, 125 and 64 s for the hypervisor in those runs, each of which also had other scenarios.
 
 The control by root did not run there, so the cause is open: that host may have been too slow for either, or the claims may move shards in vain near saturation. Either way an overload of this scenario still feeds itself. Next, run root and hash in turn on one host, with and without the claims.
+
+On a host that lost about a quarter of its CPU time, the run by hash got 10 receipts, with up to 49,000 lookups per second, and the control did not start. So each retry of a package still adds its polls to an overload.

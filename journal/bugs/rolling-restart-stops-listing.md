@@ -15,3 +15,5 @@ An independent tester of the limits found it, with `listing/test_rolling_restart
 **Failed attempts.** None. Changing only `/ready` was rejected: after an unplanned restart of a third, listings and repair would still stop for the whole count.
 
 **The reproduction** ran twice with the debug binary, at load averages of 100 to 200 on 32 CPUs. It passed once. In the other run each batch waited 25 s for `/ready`, but four validators were unsynced at the end, of which three had not restarted. The likely cause is that their comparisons with peers were more than six slots of 500 ms late, which was not confirmed. The control's one run failed in its setup. Both must be repeated on an idle host.
+
+An independent tester ran the reproduction and its control on faf2d890, and both passed.

@@ -13,3 +13,5 @@ An independent tester of the limits found it. With 30,000 packages of one root, 
 **Left.** For the same reason, a page of a survey (CE 225) still reads all rows of its key in the index files that span its slots.
 
 **Measured.** With 5,000 packages and the debug binary, the request took 0.19 s for the common root and 0.10 s for the rare one. The unchanged system test did not get its 30,000 receipts within 600 s on the busy host, and neither did its control.
+
+The unchanged reproduction and its control passed on d1940e06, on an idle host.

@@ -8,4 +8,4 @@ That fix stays, because the old bug was worse: e94e9b63 restored nothing for 50 
 
 **Not tried.** A copy's wait for its first part should not count while the same predecessor delivers an older one, as in `TransferWindow::wait_for_timeout`.
 
-**Test.** `repair/test_slow_handover_stalls_ledger.py` is an expected failure.
+**Test.** `repair/test_slow_handover_stalls_ledger.py` passed on d1940e06 with spare CPUs, so it is no expected failure. That code also merges batches, but nothing in it addresses this cause, so the bug counts as open.

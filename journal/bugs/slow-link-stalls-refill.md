@@ -9,3 +9,5 @@
 **Cost.** A faulty repairer can hold a request for as long as its reply takes at that rate. A slow reader can hold 12 replies in a repairer's memory.
 
 **Tests.** `refill_uses_most_of_a_link_that_is_slower_than_repair_mbit` in the simulation, and `repair/test_slow_link_stalls_refill.py`. [Repair on saturated machines](../repair-under-load.md) says why it does not use `TransferWindow`.
+
+The reproduction and its control passed again on d1940e06, on an idle host.
