@@ -5,7 +5,7 @@ use coreguard_protocol::{
     CoreIndex, Reason, Slot, codec,
     messages::{ListPosition, MAX_LISTED_GUARANTEES},
 };
-use coreguard_store::{Error, Key, Store, StoredRecord, Summary};
+use coreguard_store::{Error, Store, StoredRecord, Summary};
 
 use super::{Catalog, adoption::get_position};
 use crate::request::RequestError;
@@ -72,12 +72,13 @@ impl Catalog {
     /// hide that shard, because a local loss must not become a denial.
     pub fn find_entry(&self, entry: &Entry) -> Result<bool, RequestError> {
         self.check_index()?;
-        let is_certain = match self.store.find_at((entry.anchor_slot, entry.report_hash))? {
+        let position = (entry.anchor_slot, entry.report_hash);
+        let is_certain = match self.store.find_at(position)? {
             Some(record) if to_entry(&record) != *entry => true,
             Some(record) if self.is_held(&record) => return Ok(true),
             Some(record) if record.shard_index().is_some() => false,
             Some(_) => self.get_stats().damaged_count == 0,
-            None => !self.store.has_damaged_head(Key::Report(entry.report_hash))?,
+            None => !self.store.has_damaged_head_at(position)?,
         };
         is_certain.then_some(false).ok_or(Reason::NotSynced.into())
     }

@@ -154,6 +154,18 @@ impl Store {
         Ok(Some(record))
     }
 
+    /// Returns whether the head of a record at `position` is unreadable, so that [`Self::find_at`] may
+    /// have missed it. It too reads only the runs that cover the anchor slot.
+    pub fn has_damaged_head_at(&self, position: Position) -> Result<bool, Error> {
+        self.check_indexed()?;
+        for SlotRow { location, .. } in self.index.get_rows(position)? {
+            if self.read_head(location)?.is_none() && self.sections.is_retained(location) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     fn visit_slots(
         &self,
         anchor_slots: Range<u32>,

@@ -138,6 +138,25 @@ fn lookups_of_recent_records_read_no_old_run() {
     assert!(count_reads(&|| store.iterate_matches(key, 285).unwrap().count() == 1) <= 6);
 }
 
+#[test]
+fn denial_at_a_position_reads_no_other_run_and_sees_a_damaged_head() {
+    let (disk, store) =
+        open_observed(3, Tuning { flush_records: 100, max_run_records: 1, ..TUNING });
+    let records = create_records(3000, 10);
+    append_and_maintain(&store, &records);
+    let start_count = disk.0.get_read_count();
+    assert!(!store.has_damaged_head_at((155, [1; 32])).unwrap());
+    let (read_count, run_count) =
+        (disk.0.get_read_count() - start_count, store.get_stats().run_count);
+    assert!(read_count <= 3 && run_count > 20, "{read_count} reads of {run_count} runs");
+
+    let Entry { anchor_slot, report_hash, .. } = records[0].entry;
+    assert!(!store.has_damaged_head_at((anchor_slot, report_hash)).unwrap());
+    let location = locate_shard(&disk.0, &records[0]);
+    flip_byte(&disk.0, &location.path, location.range.start - 1);
+    assert!(store.has_damaged_head_at((anchor_slot, report_hash)).unwrap());
+}
+
 /// Returns `count` guarantees with one segments root, two in each slot.
 fn create_repeated_records(count: u32) -> Vec<Record> {
     let mut records = Vec::from_iter(create_records(count, 2).iter().map(strip_shard));
