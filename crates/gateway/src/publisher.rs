@@ -34,6 +34,10 @@ use crate::{
 };
 
 const LEDGER_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// A put takes up to three blocks, and one more for each faulty leader.
+const AWAITED_BLOCK_COUNT: u32 = 6;
+/// The default timeout covers that many blocks of up to this interval.
+const MAX_COVERED_BLOCK_INTERVAL: Duration = Duration::from_secs(10);
 
 pub struct Publisher {
     client: Client,
@@ -109,6 +113,17 @@ impl Publisher {
         self.cores.get_limits(parameters, self.client.schedule().get_latest_epoch(index).roster())
     }
 
+    /// Returns `timeout`, extended by the time that a long block interval adds to a certification.
+    pub fn get_put_timeout(&self) -> Duration {
+        let index = self.client.parameters().get_epoch_index(self.client.get_current_slot());
+        // The head's voters set the interval, and may be those of an adjacent epoch.
+        let epochs = (index.saturating_sub(1)..=index.saturating_add(1))
+            .map(|index| self.client.schedule().get_latest_epoch(index));
+        let interval = epochs.map(|epoch| epoch.roster().get_block_interval()).max();
+        let excess = interval.unwrap_or_default().saturating_sub(MAX_COVERED_BLOCK_INTERVAL);
+        self.timeout.saturating_add(excess * AWAITED_BLOCK_COUNT)
+    }
+
     /// As [`Self::get_limits`], after an attempt to fetch the current record.
     pub async fn fetch_limits(&self) -> Limits {
         _ = self.fetch_unauthorized_cores().await;
@@ -155,7 +170,8 @@ impl Publisher {
     /// It waits for at least a signing window, so that no retry in that window costs a second package.
     async fn wait_for_certification(&self, entry: Entry) -> Result<(u64, Event), Failure> {
         let parameters = self.client.parameters();
-        let max_wait = self.timeout.max(parameters.slot_duration() * parameters.window_slots());
+        let max_wait =
+            self.get_put_timeout().max(parameters.slot_duration() * parameters.window_slots());
         let retry_reads = async {
             loop {
                 match self.client.wait_for_certification(entry).await {

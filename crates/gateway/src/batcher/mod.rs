@@ -90,7 +90,7 @@ impl Batcher {
             receiver.shared()
         };
         let result = self.results.lock().entry(hash).or_insert_with(start_put).clone();
-        let timeout = self.publisher.timeout;
+        let timeout = self.publisher.get_put_timeout();
         tokio::select! {
             biased;
             result = result => result.unwrap_or_else(|_| {

@@ -203,3 +203,16 @@ fn input_is_served_but_never_rejected_while_the_end_of_the_schedule_is_unconfirm
         }
     });
 }
+
+#[test]
+fn put_waits_for_the_longest_block_interval() {
+    let config = ClusterConfig { block_ms: Some(60_000), ..ClusterConfig::new(1, 6) };
+    simulate(config, async |cluster| {
+        let batcher = create_batcher(cluster, 500);
+        // Each put after the first starts just after a block, and so waits for two more.
+        for byte in 0..2 {
+            let result = put_input(&batcher, vec![byte; 100].into()).await;
+            assert_eq!(result.err().map(|failure| failure.message), None);
+        }
+    });
+}
