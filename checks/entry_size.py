@@ -107,7 +107,9 @@ def main() -> None:
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory(prefix="coreguard-") as directory:
         cluster = Cluster(Path(directory))
-        header = "packages_per_slot = 512\n" + 'programs = ["publish"]\n' * arguments.plain
+        ledger_capacity = 4096 * arguments.slot_ms // 1000 // (arguments.validators // 3)
+        header = f"packages_per_slot = {min(512, max(48, ledger_capacity))}\n"
+        header += 'programs = ["publish"]\n' * arguments.plain
         try:
             cluster.create_network(arguments.validators, arguments.slot_ms, state_header=header)
             for node in cluster.nodes:

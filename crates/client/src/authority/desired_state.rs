@@ -4,6 +4,7 @@ use std::{
     collections::BTreeMap, fmt, io, net::SocketAddr, ops::RangeInclusive, str::FromStr, sync::Arc,
 };
 
+use coreguard_ledger::MAX_LISTED_ENTRIES;
 use coreguard_protocol::{
     BLOCK_MS_RANGE, BYTES_PER_SLOT_RANGE, CORE_BUILDER_CAPACITY, CodeHash, CoreBudget, CoreIndex,
     DEFAULT_BLOCK_MS, DEFAULT_PACKAGES_PER_SLOT, HostPort, PACKAGES_PER_SLOT_RANGE, Parameters,
@@ -95,6 +96,22 @@ fn deserialize_quota<'de, D: Deserializer<'de>>(input: D) -> Result<Option<Quota
 #[derive(Clone, Copy, Debug, PartialEq, Eq, SerializeDisplay, DeserializeFromStr)]
 pub struct ProgramId(pub CodeHash);
 
+/// Refuses a `packages_per_slot` with which all cores admit more than one full list per second, the
+/// rate that distant validators sustain. The default and `old_value` stay valid.
+pub(super) fn check_ledger_capacity(
+    parameters: &Parameters,
+    roster: &Roster,
+    old_value: u32,
+) -> Result<(), DesiredStateError> {
+    let slot_capacity = MAX_LISTED_ENTRIES as u64 * u64::from(parameters.slot_ms) / 1_000;
+    let core_capacity = u32::try_from(slot_capacity / u64::from(parameters.core_count()));
+    let max_value = core_capacity.unwrap_or(u32::MAX).max(DEFAULT_PACKAGES_PER_SLOT);
+    match roster.get_packages_per_slot() {
+        value if value <= max_value.max(old_value) => Ok(()),
+        value => Err(DesiredStateError::ExceedsLedger { value, max_value }),
+    }
+}
+
 /// Why a desired state is unusable.
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs)]
@@ -109,6 +126,10 @@ pub enum DesiredStateError {
     RevokedRollup { builder: Public, core: CoreIndex },
     #[error("{name} is {value}, but must be from {} to {}", .range.start(), .range.end())]
     OutOfRange { name: &'static str, value: u32, range: RangeInclusive<u32> },
+    #[error(
+        "packages_per_slot is {value}, but the ledger lists at most {max_value} for each core and slot"
+    )]
+    ExceedsLedger { value: u32, max_value: u32 },
     #[error("it may be truncated, because it omits {0}")]
     Omission(String),
     #[error("it may be truncated, because it ends in a number; end its last line with a newline")]
@@ -261,7 +282,9 @@ impl DesiredState {
 
     /// Returns the roster that the state describes. The order of rollups and programs is irrelevant.
     pub fn to_roster(&self, parameters: &Parameters) -> Result<Roster, DesiredStateError> {
-        Ok(self.build_roster(parameters)?.0)
+        let (roster, _) = self.build_roster(parameters)?;
+        check_ledger_capacity(parameters, &roster, 0)?;
+        Ok(roster)
     }
 
     fn build_roster(

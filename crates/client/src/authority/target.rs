@@ -105,7 +105,14 @@ impl Target {
     /// Checks that the roster may follow the last record of `schedule`.
     pub(super) fn check_roster(&self, schedule: &Schedule) -> Result<(), DesiredStateError> {
         self.check_indices(schedule)?;
-        self.removals.check_omissions(&schedule.get_last_record().roster, &self.roster)
+        let old_roster = schedule.get_last_record().roster;
+        let old_value = old_roster.get_packages_per_slot();
+        super::desired_state::check_ledger_capacity(
+            schedule.parameters(),
+            &self.roster,
+            old_value,
+        )?;
+        self.removals.check_omissions(&old_roster, &self.roster)
     }
 
     /// A data directory has the shards of one index, so no key may get another one, even years later.

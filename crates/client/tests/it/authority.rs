@@ -36,6 +36,29 @@ async fn byte_budget_that_admits_no_package_is_refused() {
 }
 
 #[tokio::test]
+async fn new_package_budget_beyond_the_ledger_is_refused_but_a_stored_one_is_kept() {
+    let parameters = Parameters { slot_ms: 1_000, ..get_parameters(48) };
+    let mut genesis = Genesis::new(parameters.clone());
+    let mut state = genesis.state.clone();
+    state.packages_per_slot = Some(256);
+    let mut roster = state.to_roster(&parameters).unwrap();
+    state.packages_per_slot = Some(257);
+    let error = state.to_roster(&parameters).unwrap_err();
+    assert!(matches!(error, DesiredStateError::ExceedsLedger { value: 257, max_value: 256 }));
+
+    roster.set_packages_per_slot(300);
+    genesis.network = get_planner().create_network(parameters, roster).unwrap();
+    let directory = TempDir::new().unwrap();
+    let (file_path, state_path) = (directory.path().join("file"), directory.path().join("state"));
+    let authority = Authority::open(genesis.create_client(1), get_planner(), file_path).unwrap();
+    for (value, is_accepted) in [(None, true), (Some(300), true), (Some(301), false)] {
+        state.packages_per_slot = value;
+        fs::write(&state_path, state.to_toml()).unwrap();
+        assert_eq!(authority.load_target(&state_path).is_ok(), is_accepted, "{value:?}");
+    }
+}
+
+#[tokio::test]
 async fn replacements_are_spread_over_records_that_validators_accept() {
     let Genesis { network, mut state, .. } = Genesis::new(get_parameters(12));
     for (id, validator) in (100..).zip(&mut state.validators[..5]) {
