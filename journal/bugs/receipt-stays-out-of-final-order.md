@@ -15,3 +15,20 @@ A receipt has 342 correct signers, so a group can get at most two quotas of repo
 **Tests.** That one, and `receipt_lifts_the_quota_so_that_its_package_is_certified`, which also requires that neither five holders nor an invalid certificate lift the quota.
 
 **Cost and limits.** One new stream kind, which 0.4.0 refuses. The position comes up to about 20 blocks after the offer. If nobody offers the receipt, the package stays pending and followers do not see it. The Python package has no wait for finality, so its users run `coreguard proof`.
+
+## Why validators cannot fix the unoffered receipt
+
+A later fixer tried again, and changed nothing. Take nine validators, of which two may lie.
+
+1. Five correct validators and two liars assure a report, and the liars stop. Two others have a full quota. The report has a receipt.
+2. Three correct validators hold a report, and two liars claim it. Two others have a full quota, and the last two are slow. It has no receipt, and the liars can repeat this with other reports and holders.
+
+The two with a full quota get the same five claims and the same signed guarantee in both histories. A valid assurance proves no more than a claim, since liars can sign one. So any rule that stores the first report stores the second, and `reports_just_below_two_thirds_stay_within_the_quota` fails. Only the certificate tells them apart. The liars have collected it, so its only correct owner is the builder's client, and the test ends that process before anything is wrong.
+
+| Remaining option | Cost |
+|---|---|
+| The client sends every certificate to enough validators before it returns | At 1,023 validators, 13 copies of 44 KB miss all correct ones once in a million. That adds over half to the upload of a 1 MB package, and a round trip to every receipt. |
+| The client waits for the certification | A receipt then waits for a block. |
+| Each claimant counts for only one quota of reports, and a third of claims lifts the quota | A faulty group then takes three quotas on every disk, which weakens that promise. |
+
+So no fix keeps the quota, the receipt's latency and the upload's size. The first option is the one to build if this ever matters more than they do.
