@@ -192,7 +192,7 @@ MUTATIONS = [Mutation(*row) for row in [
      "interval * MAX_STEP_INTERVALS]", "Duration::from_secs(1 << 40)]", "blocks::"),
     ("count slewed time", "rounds/proposer.rs", "as f64 * rate", "as f64", "slewed_clocks"),
     ("list a backlog first", "listing.rs",
-     "list.extend(MAX_RECENT_COUNT, interleave(&recent));", "", "flood_and_backlog"),
+     "list.extend(MAX_RECENT_COUNT, interleave(&first_recent));", "", "flood_and_backlog"),
     ("list no forwarded entry", "listing.rs",
      "MAX_FORWARDED_COUNT: usize = 128", "MAX_FORWARDED_COUNT: usize = 0", "is_forwarded"),
     ("keep the normal list if statements overflow", "rounds/proposer.rs",

@@ -5,6 +5,9 @@
 //! that. Fetch each report's guarantee over CE 205. Stop asking a validator that lists a position
 //! without a valid guarantee. While no validator has a head or the events, treat every slot as
 //! open.
+//!
+//! Validators do not deny a pending entry, which a faulty leader may have invented. So one whose
+//! guarantee the first few lack is omitted unless one of 2V/3 synced validators lists and supplies it.
 
 use std::{cmp::Reverse, collections::BTreeSet, ops::Range};
 
@@ -17,15 +20,17 @@ use coreguard_protocol::{
     },
 };
 use coreguard_request::{Fanout, methods::ListGuarantees};
-use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, future::join_all, stream};
 
-use crate::{Client, Error};
+use crate::{Client, Error, decisions::Decision};
 
 /// A page of closed slots ends with the slot in which it has this many guarantees, of up to 50 KB each.
 pub(crate) const MAX_PAGE_LEN: usize = 2_048;
 pub(crate) const MAX_CONCURRENT_LISTINGS: usize = 8;
 /// The anchor slots of a page. Each empty page of closed slots doubles the next.
 const PAGE_SLOTS: Slot = 2_048;
+/// Pending entries whose anchor slots are further apart than this get separate listings.
+const MAX_LISTED_GAP_SLOTS: Slot = 16;
 /// The validators that are asked in turn for listed guarantees, before a search.
 const MAX_COPIED_PEER_COUNT: usize = 4;
 /// A request for guarantees has this many times fewer keys than one that failed.
@@ -47,6 +52,15 @@ impl ListedPage {
         let remaining_slots = Some(remaining_slots).filter(|slots| !slots.is_empty());
         Self { guarantees, remaining_slots }
     }
+}
+
+/// Who is asked for the guarantee of a listed position.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Suppliers {
+    /// Any validator, until one supplies it or two thirds deny it.
+    All,
+    /// The validators that list it. The page of one that fails does not count.
+    Listers,
 }
 
 /// A merge of several validators' listings.
@@ -83,7 +97,8 @@ impl Listing<'_> {
     }
 
     pub async fn run(self, anchor_slots: Range<Slot>) -> Result<Vec<VerifiedGuarantee>, Error> {
-        let list_core = |&core: &CoreIndex| self.list_core(core, anchor_slots.clone());
+        let list_core =
+            |&core: &CoreIndex| self.list_core(core, anchor_slots.clone(), Suppliers::All);
         let listings = stream::iter(Vec::from_iter(self.cores.iter().map(list_core)));
         listings.buffer_unordered(MAX_CONCURRENT_LISTINGS).try_concat().boxed().await
     }
@@ -92,6 +107,7 @@ impl Listing<'_> {
         self,
         core: CoreIndex,
         anchor_slots: Range<Slot>,
+        suppliers: Suppliers,
     ) -> Result<Vec<VerifiedGuarantee>, Error> {
         let (client, parameters) = (self.client, self.client.parameters());
         client.check_core(core)?;
@@ -105,7 +121,8 @@ impl Listing<'_> {
         while first_slot < anchor_slots.end.min(slot.saturating_add(2)) {
             let range = first_slot..anchor_slots.end.min(first_slot.saturating_add(max_slots));
             first_slot = range.end;
-            guarantees.extend(self.list_range(core, &mut listers, lister_count, range).await?);
+            guarantees
+                .extend(self.list_range(core, &mut listers, lister_count, range, suppliers).await?);
         }
         Ok(guarantees)
     }
@@ -117,6 +134,7 @@ impl Listing<'_> {
         listers: &mut Vec<ValIndex>,
         lister_count: usize,
         anchor_slots: Range<Slot>,
+        suppliers: Suppliers,
     ) -> Result<Vec<VerifiedGuarantee>, Error> {
         let Self { client, epoch, is_known, .. } = *self;
         let Range { start: first_slot, end: end_slot } = anchor_slots;
@@ -135,22 +153,34 @@ impl Listing<'_> {
                     && !is_known(position)
                     && last_position.is_none_or(|last| **position <= last)
             };
-            let positions =
-                pages.iter().flat_map(|(_, page)| page).filter(is_in_round).copied().collect();
+            let positions = pages.iter().map(|(_, page)| page.iter().filter(is_in_round).copied());
             let peers = Vec::from_iter(
                 pages.iter().map(|(lister, _)| epoch.get_validator(*lister).to_peer()),
             );
-            let mut found = client.copy_listed(&peers, positions).await?;
+            let mut found = match suppliers {
+                Suppliers::All => {
+                    let positions = positions.flatten().collect();
+                    client.copy_listed(&peers, positions).await?
+                }
+                Suppliers::Listers => {
+                    let positions = Vec::from_iter(positions.map(BTreeSet::from_iter));
+                    client.copy_from_each(&peers, positions).boxed().await
+                }
+            };
             found.retain(|guarantee| {
                 guarantee.core() == core && anchor_slots.contains(&guarantee.anchor_slot())
             });
 
             // A validator that invents entries could otherwise prolong the listing without end.
             let verified: BTreeSet<_> = found.iter().map(ListPosition::from).collect();
+            let old_lister_count = listers.len();
             for (lister, page) in &pages {
                 if page.iter().filter(is_in_round).any(|position| !verified.contains(position)) {
                     listers.retain(|other| other != lister);
                 }
+            }
+            if suppliers == Suppliers::Listers && listers.len() < old_lister_count {
+                continue;
             }
             guarantees.extend(found);
             if last_position.is_none() {
@@ -226,7 +256,11 @@ impl Client {
             {
                 start = decisions.find_page_end(slots, |_| false);
                 let positions = decisions.list_undropped(..ListPosition::from_slot(start));
-                let mut guarantees = self.copy_registered(&epoch, positions).await?;
+                let (pending, certified) = (positions.into_iter())
+                    .partition(|position| decisions.get(position) == Some(Decision::Pending));
+                let mut guarantees = self.copy_registered(&epoch, certified).await?;
+                guarantees.extend(self.copy_pending(&epoch, core, pending).boxed().await?);
+                guarantees.sort_by_key(|guarantee| ListPosition::from(guarantee));
                 // An invented entry may have the report hash of another core's package.
                 guarantees.retain(|guarantee| guarantee.core() == core);
                 if !guarantees.is_empty() {
@@ -270,11 +304,38 @@ impl Client {
         epoch: &Epoch,
         positions: BTreeSet<ListPosition>,
     ) -> Result<Vec<VerifiedGuarantee>, Error> {
+        self.copy_listed(&self.rank_peers(epoch), positions).await
+    }
+
+    /// Returns guarantees of the pending `positions` of `core`, among them each that has a receipt.
+    async fn copy_pending(
+        &self,
+        epoch: &Epoch,
+        core: CoreIndex,
+        mut positions: BTreeSet<ListPosition>,
+    ) -> Result<Vec<VerifiedGuarantee>, Error> {
+        if positions.is_empty() {
+            return Ok(Vec::new());
+        }
+        let mut guarantees = self.copy_from_peers(&self.rank_peers(epoch), &mut positions).await;
+        let (cores, is_known) = (&[core].into(), &|position: &_| !positions.contains(position));
+        let listing =
+            Listing { client: self, epoch, cores, max_lister_count: usize::MAX, is_known };
+        let slots = Vec::from_iter(positions.iter().map(|position| position.anchor_slot));
+        let groups = slots.chunk_by(|left, right| right - left <= MAX_LISTED_GAP_SLOTS);
+        for range in Vec::from_iter(groups.map(|group| group[0]..group[group.len() - 1] + 1)) {
+            guarantees.extend(listing.list_core(core, range, Suppliers::Listers).await?);
+        }
+        Ok(guarantees)
+    }
+
+    /// Returns the validators of `epoch`, first those that have answered last.
+    fn rank_peers(&self, epoch: &Epoch) -> Vec<PeerDetails> {
         let mut peers = Vec::from_iter(epoch.roster().validators.iter().map(Validator::to_peer));
         self.shuffle(&mut peers);
         peers
             .sort_by_cached_key(|peer| Reverse(self.endpoint.get_peer_state(&peer.id).answered_at));
-        self.copy_listed(&peers, positions).await
+        peers
     }
 
     /// Returns the first `page_count` pages that synced validators among `listers` send.
@@ -311,6 +372,34 @@ impl Client {
         peers: &[PeerDetails],
         mut positions: BTreeSet<ListPosition>,
     ) -> Result<Vec<VerifiedGuarantee>, Error> {
+        let mut guarantees = self.copy_from_peers(peers, &mut positions).await;
+        guarantees.extend(self.find_listed(positions).await?);
+        guarantees.sort_by_key(|guarantee| ListPosition::from(guarantee));
+        Ok(guarantees)
+    }
+
+    /// Asks each of `peers` for its own set of `positions`, and returns each supplied guarantee once.
+    async fn copy_from_each(
+        &self,
+        peers: &[PeerDetails],
+        mut positions: Vec<BTreeSet<ListPosition>>,
+    ) -> Vec<VerifiedGuarantee> {
+        let mut copies = Vec::new();
+        for (peer, positions) in peers.chunks(1).zip(&mut positions) {
+            copies.push(self.copy_from_peers(peer, positions));
+        }
+        let mut guarantees = join_all(copies).await.concat();
+        guarantees.sort_by_key(|guarantee| ListPosition::from(guarantee));
+        guarantees.dedup_by_key(|guarantee| ListPosition::from(&*guarantee));
+        guarantees
+    }
+
+    /// Returns the guarantees that the first few `peers` supply, and removes them from `positions`.
+    async fn copy_from_peers(
+        &self,
+        peers: &[PeerDetails],
+        positions: &mut BTreeSet<ListPosition>,
+    ) -> Vec<VerifiedGuarantee> {
         let (mut guarantees, mut max_key_count) = (Vec::new(), MAX_GUARANTEE_KEYS);
         for peer in peers.iter().take(MAX_COPIED_PEER_COUNT) {
             let hashes = Vec::from_iter(positions.iter().map(|position| position.report_hash));
@@ -328,9 +417,7 @@ impl Client {
                 guarantees.extend(found);
             }
         }
-        guarantees.extend(self.find_listed(positions).await?);
-        guarantees.sort_by_key(|guarantee| ListPosition::from(guarantee));
-        Ok(guarantees)
+        guarantees
     }
 
     /// Returns the guarantees at those of `positions` that exist.

@@ -13,6 +13,8 @@
 //!    validator at all holds an unregistered report of it.
 //! 6. **Deletion.** Nor does it deny what an earlier release may have deleted. It seals such a slot only
 //!    once the head no longer calls it complete.
+//!
+//! `closure.rs` withholds further seals, which is always safe.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -23,7 +25,7 @@ use std::{
 use coreguard_protocol::{CoreIndex, Slot};
 use itertools::Itertools;
 
-use crate::{Claim, Entry, Height, Inherited, State, Statement, Status};
+use crate::{Claim, Entry, Height, Inherited, State, Statement, Status, closure::ClosureLimiter};
 
 /// Three minutes of the second target's load, for a halted ledger. Further entries stay on disk.
 const MAX_ENTRY_COUNT: usize = 1 << 17;
@@ -86,6 +88,7 @@ pub struct Holdings {
     start_slot: Slot,
     /// The height on which the last statement was made, and each core's first unsealed slot in it.
     seals: Option<(Height, Vec<Slot>)>,
+    closure_limiter: ClosureLimiter,
 }
 
 /// A statement whose claims may still depend on the disk.
@@ -118,6 +121,7 @@ impl Default for Holdings {
             start_height: None,
             start_slot: 0,
             seals: None,
+            closure_limiter: ClosureLimiter::default(),
         }
     }
 }
@@ -135,7 +139,13 @@ impl Holdings {
 
     /// Returns the slot from which the store must be scanned for held entries, if it must be now.
     pub fn begin_scan(&mut self, state: &State) -> Option<Slot> {
-        (self.known_end < Slot::MAX && self.entries.len() < MAX_SCANNED_ENTRY_COUNT).then(|| {
+        let is_known = |entry: &Entry| entry.anchor_slot < self.known_end;
+        let count_known = || self.entries.keys().filter(|entry| is_known(entry)).count();
+        (self.known_end < Slot::MAX && count_known() < MAX_SCANNED_ENTRY_COUNT).then(|| {
+            // Leaders may list later entries only after the scanned ones, which thus need their room.
+            if self.entries.len() > MAX_ENTRY_COUNT / 2 {
+                self.entries.retain(|entry, _| entry.anchor_slot < self.known_end);
+            }
             self.overflow_start = Slot::MAX;
             self.known_end.max(state.header().closed_end)
         })
@@ -302,7 +312,9 @@ impl Holdings {
                 first => first.map_or(settled_end, |entry| entry.anchor_slot).min(self.known_end),
             }
         };
-        let sealed_ends = Vec::from_iter(cores.map(get_sealed_end));
+        let mut sealed_ends = Vec::from_iter(cores.map(get_sealed_end));
+        let max_ends = self.closure_limiter.compute_max_ends(state);
+        sealed_ends.iter_mut().zip(max_ends).for_each(|(end, max_end)| *end = max_end.min(*end));
         let lagging_ends = sealed_ends.iter().copied().filter(|&end| end < settled_end);
         let statement = Statement {
             claims: [].into_iter().collect(),
@@ -370,6 +382,11 @@ impl Holdings {
             self.entries.keys().chain(self.inherited.iter().flatten()).chain(&self.doubtful);
         let entries = known.filter(is_earlier).copied().chain(lost).collect();
         Some(InheritedDraft { entries, candidates })
+    }
+
+    /// Returns the number of held entries.
+    pub(crate) fn count_entries(&self) -> usize {
+        self.entries.len()
     }
 
     /// Iterates over the held entries in `range`, with the times at which they were stored.

@@ -12,6 +12,7 @@
 mod authority_block;
 mod block;
 mod bls;
+mod closure;
 mod collector;
 mod common;
 mod compact;
@@ -53,7 +54,7 @@ pub use request::{
     MAX_REPLY_LEN, MAX_REQUEST_LEN, Request, Update,
 };
 pub use rounds::{Effects, FinalBlock, Host, Recipient, Record, Replica, View};
-pub use state::{Draft, Snapshot, State, Transition};
+pub use state::{Draft, Snapshot, State, StateLimits, Transition};
 pub use statement::{Claim, Runs, Statement, StatementGroup};
 pub use tree::CoreSummary;
 pub use vote::{Ballot, Certificate, Subject};

@@ -8,6 +8,9 @@
 //! 1, 1, 3 and then every 5 blocks. It has its own queue, which no invented entry can enter. Any other
 //! is due after 1, 2, 4, 8 and then every 16 blocks, but only once its slot is settled, because it
 //! cannot be dropped before.
+//!
+//! Certified entries stay in the state until their slots close, which they do in order. So once settled
+//! slots have too many, a core with more than its share lists no later slot until earlier ones close.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -15,13 +18,18 @@ use coreguard_protocol::{CoreIndex, Slot};
 use itertools::Itertools;
 
 use crate::{
-    Claim, Draft, Entry, Height, Holdings, MAX_LISTED_ENTRIES, MAX_STATEMENTS_LEN, StatementGroup,
-    Status, state::MAX_RETRY_COUNT,
+    Claim, Draft, Entry, Height, Holdings, MAX_LISTED_ENTRIES, MAX_STATEMENTS_LEN, State,
+    StatementGroup, Status, state::MAX_RETRY_COUNT,
 };
 
 /// The most entries that the leader lists for other voters. Most voters must fetch each one whole.
 const MAX_FORWARDED_COUNT: usize = 128;
-/// New reports leave a quarter of the list to the others.
+/// A shard reaches nearly all validators within this time of reaching the leader, even through a relay.
+const MAX_LISTING_DELAY: Duration = Duration::from_secs(1);
+/// The delay is at most one part in this many of the block interval, because it adds to finality. A
+/// voter that lacks a listed shard only has to ask the leader for its entry.
+const LISTING_DELAY_DIVISOR: u32 = 4;
+/// New reports leave a quarter of the list, and of each core's limit, to the others.
 const MAX_RECENT_COUNT: usize = MAX_LISTED_ENTRIES * 3 / 4;
 /// The blocks between two listings of a held entry, by its retry count. The last is odd, because some
 /// entries are decided only at every second height.
@@ -35,24 +43,31 @@ struct List<'a> {
     members: BTreeSet<Entry>,
     /// The new and the pending entries of each core.
     counts: Vec<[usize; 2]>,
+    /// See [`compute_last_slots`].
+    last_slots: Vec<Slot>,
 }
 
 impl<'a> List<'a> {
     fn new(draft: &'a Draft<'a>) -> Self {
         let counts = vec![[0; 2]; draft.parent().parameters().core_count().into()];
-        Self { draft, entries: Vec::new(), members: BTreeSet::new(), counts }
+        let last_slots = compute_last_slots(draft.parent(), draft.get_slot());
+        Self { draft, entries: Vec::new(), members: BTreeSet::new(), counts, last_slots }
     }
 
     /// Adds the valid ones of `candidates`, but at most `max_count`.
     fn extend(&mut self, max_count: usize, candidates: impl IntoIterator<Item = Entry>) {
         let max_len = MAX_LISTED_ENTRIES.min(self.entries.len() + max_count);
-        let (slot, core_limit) = (self.draft.get_slot(), self.draft.parent().get_core_list_limit());
+        let core_limit = self.draft.parent().get_core_list_limit();
         for entry in candidates {
             if self.entries.len() >= max_len {
                 return;
             }
             let is_pending = match self.draft.get_status(&entry) {
-                Status::Unregistered if entry.anchor_slot <= slot => false,
+                Status::Unregistered
+                    if entry.anchor_slot <= self.last_slots[usize::from(entry.core)] =>
+                {
+                    false
+                }
                 Status::Pending => true,
                 _ => continue,
             };
@@ -65,6 +80,47 @@ impl<'a> List<'a> {
     }
 }
 
+/// Returns for each core the last anchor slot whose new entries a block in `slot` lists after `state`.
+fn compute_last_slots(state: &State, slot: Slot) -> Vec<Slot> {
+    let (cores, max_count) =
+        (0..state.parameters().core_count(), state.get_limits().max_certified_count);
+    let iterate_certified = |core| {
+        let anchors = state.iterate_settled_anchors(core);
+        anchors.filter_map(|(slot, is_certified)| is_certified.then_some(slot))
+    };
+    let is_exceeded = state.count_entries() > max_count
+        && cores.clone().flat_map(iterate_certified).nth(max_count).is_some();
+    let share = max_count / cores.len();
+    let find_last_slot = |core| is_exceeded.then(|| iterate_certified(core).nth(share)).flatten();
+    cores.map(|core| find_last_slot(core).unwrap_or(slot)).collect()
+}
+
+/// Returns the monotonic time after which a stored shard may not have reached all voters by `now`. Their
+/// statements on its entry would then differ.
+fn get_max_stored_time(state: &State, now: Duration) -> Duration {
+    now.saturating_sub(MAX_LISTING_DELAY.min(state.get_block_interval() / LISTING_DELAY_DIVISOR))
+}
+
+/// Returns whether the new entries that a block in `slot` may list at the monotonic time `now` reach
+/// the limit of the list or of one core.
+pub(crate) fn has_full_list(state: &State, holdings: &Holdings, slot: Slot, now: Duration) -> bool {
+    let (last_slots, max_stored_time) =
+        (compute_last_slots(state, slot), get_max_stored_time(state, now));
+    let (mut core_counts, mut total_count) = (vec![0; last_slots.len()], 0);
+    let mut listable = holdings.iterate_entries(..).filter(|&(entry, time)| {
+        *time <= max_stored_time
+            && last_slots
+                .get(usize::from(entry.core))
+                .is_some_and(|&last| entry.anchor_slot <= last)
+            && state.get_status(entry) == Status::Unregistered
+    });
+    listable.any(|(entry, _)| {
+        let core_count = &mut core_counts[usize::from(entry.core)];
+        (*core_count, total_count) = (*core_count + 1, total_count + 1);
+        *core_count >= state.get_core_list_limit() || total_count >= MAX_LISTED_ENTRIES
+    })
+}
+
 /// Takes the first entry of each queue, then the second, and so on.
 pub(crate) fn interleave(queues: &[Vec<Entry>]) -> impl Iterator<Item = Entry> {
     let max_len = queues.iter().map(Vec::len).max().unwrap_or(0);
@@ -72,13 +128,9 @@ pub(crate) fn interleave(queues: &[Vec<Entry>]) -> impl Iterator<Item = Entry> {
         .flat_map(move |index| queues.iter().filter_map(move |queue| queue.get(index).copied()))
 }
 
-/// Returns the leader's undecided entries. It omits unregistered ones that were stored after
-/// `max_stored_time`, which may not have reached all voters, whose statements would then differ.
-pub(crate) fn list_candidates(
-    draft: &Draft,
-    holdings: &Holdings,
-    max_stored_time: Duration,
-) -> Vec<Entry> {
+/// Returns the leader's undecided entries at the monotonic time `now`, without the latest new ones.
+pub(crate) fn list_candidates(draft: &Draft, holdings: &Holdings, now: Duration) -> Vec<Entry> {
+    let max_stored_time = get_max_stored_time(draft.parent(), now);
     let is_candidate = |(entry, time): &(&Entry, &Duration)| match draft.get_status(entry) {
         Status::Unregistered => **time <= max_stored_time,
         status => status == Status::Pending,
@@ -122,7 +174,11 @@ pub(crate) fn select_entries(
     let due = Vec::from_iter((0..core_count).map(list_due));
 
     let mut list = List::new(draft);
-    list.extend(MAX_RECENT_COUNT, interleave(&recent));
+    let max_recent_count = core_limit * MAX_RECENT_COUNT / MAX_LISTED_ENTRIES;
+    let first_recent = Vec::from_iter(
+        recent.iter().map(|queue| queue[..queue.len().min(max_recent_count)].to_vec()),
+    );
+    list.extend(MAX_RECENT_COUNT, interleave(&first_recent));
     // Faulty voters can invent these. So each must be of a slot in which it can be dropped at once, and
     // of a core whose earlier ones all fit in this block.
     let is_admitted = |entry: &Entry| {

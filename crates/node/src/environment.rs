@@ -7,7 +7,7 @@ use std::{
     task::{Context, Poll},
 };
 
-use coreguard_ledger::{Entry, FinalBlock};
+use coreguard_ledger::{Entry, FinalBlock, StateLimits};
 use coreguard_network::{bind_socket, bind_wildcard_socket, quinn::AsyncUdpSocket};
 use coreguard_refine::{BuiltinRefiner, Refiner};
 use coreguard_runtime::{Clock, RawClock, SystemClock};
@@ -46,6 +46,9 @@ pub trait LedgerProbe: Send + Sync {
     /// Returns whether the validator announces a BLS key. Without one it signs with Ed25519, which
     /// takes a small network less time.
     fn uses_bls_key(&self) -> bool;
+
+    /// Returns the bounds of the state, which a test can lower on all validators alike.
+    fn get_state_limits(&self) -> StateLimits;
 
     /// Called for each block that becomes the head, also when the log is replayed.
     fn observe_block(&self, block: &FinalBlock);

@@ -7,6 +7,7 @@ use std::{
 };
 
 use coreguard_client::{Client, ClientConfig, PackageBuilder, SignedPackage};
+use coreguard_ledger::StateLimits;
 use coreguard_network::{
     Endpoint, EndpointConfig, PeerDetails, Role,
     simulation::{Link, Network, get_address},
@@ -64,6 +65,8 @@ pub struct ClusterConfig {
     pub packages_per_slot: u32,
     /// Whether validators announce BLS keys. Without them, a block takes a tenth of the real time.
     pub uses_bls_keys: bool,
+    /// The bounds of the ledger's state.
+    pub state_limits: StateLimits,
     /// Every host's link.
     pub link: Link,
     /// Every host's settings.
@@ -87,6 +90,7 @@ impl ClusterConfig {
             block_ms: None,
             packages_per_slot: 2,
             uses_bls_keys: false,
+            state_limits: StateLimits::default(),
             link,
             settings: Settings::default(),
         }
@@ -128,6 +132,7 @@ impl Cluster {
             block_ms,
             packages_per_slot,
             uses_bls_keys,
+            state_limits,
             link,
             settings,
         } = config;
@@ -162,6 +167,7 @@ impl Cluster {
             network_clock: Arc::new(SkewedClock::new(clock)),
             client_clock: Arc::new(SkewedClock::new(clock)),
         };
+        cluster.observer.ledger.lock().limits = state_limits;
         cluster.restart(0..validator_count).await;
         assert!(cluster.wait_until_signing(100).await, "a new network does not start signing");
         cluster

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, ops::RangeInclusive};
 
-use coreguard_protocol::{Parameters, Slot};
+use coreguard_protocol::Slot;
 use coreguard_store::{Key, Stats, Store, Summary};
 
 use crate::{Cluster, HostIndex};
@@ -15,8 +15,9 @@ pub(crate) struct DiskContent {
 }
 
 /// Returns the limit in `custody/quota.rs` for the rotation of `slot`.
-pub(crate) fn get_group_quota(parameters: &Parameters, slot: Slot) -> usize {
-    6 * parameters.get_rotation(slot).len() + 24
+pub(crate) fn get_group_quota(cluster: &Cluster, slot: Slot) -> usize {
+    let packages_per_slot = cluster.schedule.get_last_record().roster.get_packages_per_slot();
+    packages_per_slot as usize * (3 * cluster.parameters().get_rotation(slot).len() + 12)
 }
 
 impl Cluster {

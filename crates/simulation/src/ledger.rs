@@ -18,7 +18,7 @@ use std::{
     time::Duration,
 };
 
-use coreguard_ledger::{Entry, EventKind, FinalBlock, Header, Height, State, Status};
+use coreguard_ledger::{Entry, EventKind, FinalBlock, Header, Height, State, StateLimits, Status};
 use coreguard_node::LedgerProbe;
 use coreguard_protocol::{
     ChainView, Hash, MAX_CLOCK_SKEW, Network, Parameters, ValIndex, hex::to_hex,
@@ -51,6 +51,8 @@ pub(crate) struct LedgerHistory {
     headers: BTreeMap<Height, Header>,
     /// The state after the highest block, which this checker computes itself.
     pub state: Option<State>,
+    /// Those of that state and of every validator.
+    pub limits: StateLimits,
     pub entries: BTreeMap<Entry, EntryHistory>,
     /// Each with its height and its index in that block.
     pub certified: BTreeMap<Entry, (Height, u32)>,
@@ -123,6 +125,7 @@ impl LedgerHistory {
         self.late_block_count += u64::from(block.certificate.ballot.round > 0);
         if let Some(origin) = &block.block.body.origin {
             self.state = State::from_origin(Arc::new(network.clone()), origin).ok();
+            self.state.iter_mut().for_each(|state| state.set_limits(self.limits));
         }
         // A process that is killed before it reports a block leaves a gap, which its log fills later.
         let Some(state) = self.state.as_mut().filter(|state| state.header().height + 1 == height)
@@ -250,6 +253,10 @@ impl Probe {
 impl LedgerProbe for Probe {
     fn uses_bls_key(&self) -> bool {
         self.uses_bls_key
+    }
+
+    fn get_state_limits(&self) -> StateLimits {
+        self.observer.ledger.lock().limits
     }
 
     fn observe_block(&self, block: &FinalBlock) {

@@ -10,7 +10,7 @@ use parking_lot::{Mutex, RwLock};
 
 use crate::{
     AuthorityUpdate, Certificate, CertifiedBlock, Entry, Envelope, Event, EventRange, EventTrees,
-    Holdings, Message, Origin, Permission, Snapshot, State, Subject, Voters,
+    Holdings, Message, Origin, Permission, Snapshot, State, StateLimits, Subject, Voters,
 };
 
 /// The validator around a [`Replica`](crate::Replica).
@@ -53,6 +53,8 @@ pub struct View {
     pub state: RwLock<Option<State>>,
     /// The validator adds the shards that it stores.
     pub holdings: Mutex<Holdings>,
+    /// The replica gives them to each state.
+    pub limits: StateLimits,
 }
 
 impl View {

@@ -17,8 +17,11 @@ use super::{
 };
 use crate::{
     Ballot, Block, Certificate, Contribution, Message, Proposal, Round, Subject, VoterSignature,
-    collector::SignatureCollector,
+    collector::SignatureCollector, listing::has_full_list,
 };
+
+/// A full list makes a block due this long after its parent's time, which lets slow voters keep up.
+const FULL_LIST_INTERVAL: Duration = Duration::from_millis(250);
 
 /// A lock that voters have shown.
 struct Lock {
@@ -42,8 +45,10 @@ struct Voting {
 pub struct Leader {
     round: Round,
     round_certificate: Option<Certificate>,
-    /// The monotonic time before which no block is proposed.
+    /// The monotonic time before which only a record or a full list causes a proposal.
     due_time: Duration,
+    /// The monotonic time of the next check for a full list.
+    list_check_time: Duration,
     /// The time at which this validator has entered the round.
     start_time: Duration,
     contributors: BTreeSet<ValIndex>,
@@ -70,6 +75,8 @@ impl Leader {
             round,
             round_certificate,
             due_time,
+            list_check_time: (due_time + FULL_LIST_INTERVAL)
+                .saturating_sub(context.state.get_block_interval()),
             start_time: context.now,
             contributors: BTreeSet::new(),
             state_copy_count: 0,
@@ -207,6 +214,25 @@ impl Leader {
         find_deadline(silent.filter(|&index| context.is_reachable(index)).count())
     }
 
+    /// Returns until when to wait before `due_time`, or `None` if the list is full. Waiting would then
+    /// let admission outrun the ledger.
+    fn get_listing_deadline(&mut self, context: &Context) -> Option<Duration> {
+        let (state, holdings) = (context.state, context.view.holdings.lock());
+        // After a full block, the holdings still have its entries.
+        if holdings.count_entries() < state.get_core_list_limit() {
+            return Some(self.due_time);
+        }
+        if context.now >= self.list_check_time {
+            let time = context.host.get_network_time();
+            let slot = time.map_or(0, |time| state.parameters().get_slot(time));
+            if has_full_list(state, &holdings, slot.max(state.get_slot()), context.now) {
+                return None;
+            }
+            self.list_check_time = context.now + FULL_LIST_INTERVAL;
+        }
+        Some(self.due_time.min(self.list_check_time))
+    }
+
     fn propose_block(&mut self, context: &mut Context) -> Option<Duration> {
         let (state, quorum) = (context.state, context.state.parameters().quorum());
         // The block's parent state must outlast the loss of a third of the disks.
@@ -235,8 +261,10 @@ impl Leader {
         if let Some(deadline) = self.proposer.collect_common_signatures(context, self.round) {
             return Some(deadline);
         }
-        if context.now < due_time {
-            return Some(due_time);
+        if context.now < due_time
+            && let Some(deadline) = self.get_listing_deadline(context)
+        {
+            return Some(deadline);
         }
         self.request_locked_blocks(context);
         if self.locks.values().next_back().is_some_and(|lock| lock.candidate.is_none()) {

@@ -302,7 +302,8 @@ impl Replica {
         (self.voter, self.logged_votes) = votes.unwrap_or_default();
     }
 
-    fn replace_state(&mut self, state: State, basis: Basis) {
+    fn replace_state(&mut self, mut state: State, basis: Basis) {
+        state.set_limits(self.view.limits);
         *self.view.state.write() = Some(state);
         self.outbox.effects.needs_checkpoint = true;
         self.start_height(basis);

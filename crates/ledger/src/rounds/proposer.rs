@@ -32,11 +32,6 @@ const MAX_BROADCAST_LEN: usize = 100_000_000;
 const SIGNER_LEN: usize = 68;
 /// One part in this many of the raw clock is not counted, since its oscillator may run fast.
 const DRIFT_DIVISOR: u64 = 1_000;
-/// A shard reaches nearly all validators within this time of reaching the leader, even through a relay.
-const MAX_LISTING_DELAY: Duration = Duration::from_secs(1);
-/// The delay is at most one part in this many of the block interval, because it adds to finality. A
-/// voter that lacks a listed shard only has to ask the leader for its entry.
-const LISTING_DELAY_DIVISOR: u32 = 4;
 
 /// A voter's index, and its signatures for a common and for a rare statement.
 type Signer = (ValIndex, VoterSignature, Signature);
@@ -235,10 +230,8 @@ impl Proposer {
         let entries = if let Some(groups) = oversized_groups {
             select_retries(&draft, &groups)
         } else {
-            let delay = state.voters().roster().get_block_interval() / LISTING_DELAY_DIVISOR;
-            let max_stored_time = context.now.saturating_sub(delay.min(MAX_LISTING_DELAY));
             let mut candidates =
-                list_candidates(&draft, &context.view.holdings.lock(), max_stored_time);
+                list_candidates(&draft, &context.view.holdings.lock(), context.now);
             let confirmed = self.iterate_confirmed_entries(state);
             candidates.extend(confirmed.filter(|entry| draft.get_status(entry) == Status::Pending));
             self.forwarded.shuffle(&mut context.outbox.rng);

@@ -11,7 +11,7 @@ use coreguard_protocol::{
     codec::{Decode, Encode},
 };
 
-use crate::{Entry, Height, tree::hash_value};
+use crate::{Entry, Height, StateLimits, tree::hash_value};
 
 /// A pending entry waits 1, 2, 4 and so on blocks between listings, up to two to this power. An entry
 /// that only some voters hold makes their statements differ, which costs every voter CPU time.
@@ -71,6 +71,7 @@ pub struct Entries {
     pub registrations: BTreeMap<Entry, Registration>,
     /// The pending entries, in the order in which each core's are listed again.
     queue: BTreeSet<(CoreIndex, Height, Entry)>,
+    pub limits: StateLimits,
 }
 
 impl Entries {

@@ -1,6 +1,7 @@
 //! The state after a block, which is a pure function of the blocks up to it.
 
 mod entries;
+mod limits;
 mod retention;
 mod schedule;
 mod snapshot;
@@ -19,6 +20,7 @@ use self::{
     schedule::ScheduleWindow,
 };
 pub use self::{
+    limits::StateLimits,
     snapshot::Snapshot,
     transition::{Draft, Transition},
 };
@@ -122,6 +124,21 @@ impl State {
     /// Returns the network's fixed parameters.
     pub fn parameters(&self) -> &Parameters {
         self.network.parameters()
+    }
+
+    /// Returns the bounds on the entries.
+    pub fn get_limits(&self) -> StateLimits {
+        self.entries.limits
+    }
+
+    /// Replaces the default bounds, also for all later heads.
+    pub fn set_limits(&mut self, limits: StateLimits) {
+        self.entries.limits = limits;
+    }
+
+    /// Returns how many pending entries of closed slots the state keeps for one core.
+    pub fn get_undecided_capacity(&self) -> usize {
+        self.get_limits().max_undecided_count / self.overview.cores.len()
     }
 
     /// Returns the header of the last block, which is called the head.
@@ -235,6 +252,23 @@ impl State {
     /// Iterates over the entries of the state that are in `range`.
     pub fn iterate_entries(&self, range: impl RangeBounds<Entry>) -> impl Iterator<Item = &Entry> {
         self.entries.iterate_range(range)
+    }
+
+    /// Iterates over the pending entries of `core`, in no useful order.
+    pub(crate) fn iterate_pending_entries(&self, core: CoreIndex) -> impl Iterator<Item = &Entry> {
+        self.entries.iterate_due(core, Height::MAX - 1)
+    }
+
+    /// Iterates in ascending order over the anchor slots of the entries of `core` that are settled but
+    /// not closed. Each comes with whether its entry is certified.
+    pub(crate) fn iterate_settled_anchors(
+        &self,
+        core: CoreIndex,
+    ) -> impl Iterator<Item = (Slot, bool)> {
+        let slots = self.get_core_summary(core).closed_end..self.get_settled_end();
+        (self.entries.registrations.range(Entry::get_range(core, slots))).map(
+            |(entry, registration)| (entry.anchor_slot, *registration == Registration::Certified),
+        )
     }
 
     /// Returns the longest prefix of `records` that the next block can add.

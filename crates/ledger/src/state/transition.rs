@@ -28,9 +28,6 @@ use crate::{
     voters::KeyTable,
 };
 
-/// The most pending entries of closed slots, which the cores share equally. A core's oldest ones
-/// leave the state undecided.
-const MAX_UNDECIDED_ENTRIES: usize = 1 << 20;
 /// At 341 cores, it exceeds the packages that one core admits in a slot.
 const MIN_CORE_LIST_LIMIT: usize = 64;
 
@@ -268,7 +265,7 @@ impl Draft<'_> {
             return;
         }
         Arc::make_mut(&mut overview.cores[usize::from(core)]).summary.closed_end = closed_end;
-        let mut capacity = MAX_UNDECIDED_ENTRIES / overview.cores.len();
+        let mut capacity = parent.get_undecided_capacity();
         for (&entry, _) in
             parent.entries.registrations.range(Entry::get_range(core, 0..closed_end)).rev()
         {

@@ -15,13 +15,13 @@ use crate::{
     node::Node,
 };
 
-const START_SLOT: Slot = 100;
+pub const START_SLOT: Slot = 100;
 const TICK: Duration = Duration::from_millis(100);
 
-struct Cluster {
+pub struct Cluster {
     fixture: Fixture,
-    nodes: Vec<Node>,
-    now: Duration,
+    pub nodes: Vec<Node>,
+    pub now: Duration,
     /// The rate of the slewed clocks, relative to the raw clock.
     clock_rate: f64,
     /// The index of a node that has no network time.
@@ -30,7 +30,11 @@ struct Cluster {
 
 impl Cluster {
     fn new(validator_count: ValIndex, retention_slots: Slot, uses_bls_keys: bool) -> Self {
-        let mut fixture = Fixture::new(validator_count, retention_slots);
+        Self::from_fixture(Fixture::new(validator_count, retention_slots), uses_bls_keys)
+    }
+
+    pub fn from_fixture(mut fixture: Fixture, uses_bls_keys: bool) -> Self {
+        let validator_count = fixture.network.parameters().validator_count;
         fixture.origin.retention_time_ms = u64::from(START_SLOT) * SLOT_MS;
         let nodes = (0..validator_count).map(|index| Node::new(&fixture, index, uses_bls_keys));
         let mut cluster = Self {
@@ -47,13 +51,13 @@ impl Cluster {
         cluster
     }
 
-    fn store_shards(&mut self, core: CoreIndex, anchor_slot: Slot, numbers: Range<u32>) {
+    pub fn store_shards(&mut self, core: CoreIndex, anchor_slot: Slot, numbers: Range<u32>) {
         for entry in numbers.map(|number| create_entry(core, anchor_slot, number)) {
             self.nodes.iter_mut().for_each(|node| node.store_shard(entry));
         }
     }
 
-    fn get_slot(&self) -> Slot {
+    pub fn get_slot(&self) -> Slot {
         START_SLOT + self.now.as_secs() as Slot
     }
 
@@ -75,7 +79,7 @@ impl Cluster {
     }
 
     /// Runs until the next block is final. `alter_message` gets each message and its sender's index.
-    fn finalize_block(
+    pub fn finalize_block(
         &mut self,
         mut alter_message: impl FnMut(usize, &mut Message),
     ) -> CertifiedBlock {

@@ -3,8 +3,8 @@
 use std::{net::SocketAddr, ops::Range, sync::Arc, time::Duration};
 
 use coreguard_ledger::{
-    Ballot, Block, Body, Certificate, CertifiedBlock, Entry, Origin, Signatures, State, Subject,
-    Transition, VoterSecret,
+    Ballot, Block, Body, Certificate, CertifiedBlock, Entry, Origin, Signatures, State,
+    StateLimits, Subject, Transition, VoterSecret,
 };
 use coreguard_protocol::{
     CoreIndex, EpochIndex, Network, Parameters, Roster, ScheduleRecord, Seed, SignedRecord, Slot,
@@ -18,6 +18,8 @@ pub struct Fixture {
     pub network: Arc<Network>,
     pub origin: Origin,
     pub secrets: Vec<VoterSecret>,
+    /// Those of each `Node`.
+    pub limits: StateLimits,
 }
 
 pub fn create_seed(number: u16) -> Seed {
@@ -67,6 +69,7 @@ impl Fixture {
                 retention_time_ms: 0,
                 complete_start: 0,
             },
+            limits: StateLimits::default(),
             secrets: Vec::from_iter(
                 (0..validator_count).map(|index| VoterSecret::new(&create_seed(index))),
             ),

@@ -4,6 +4,7 @@
 // The helpers of tests are not covered by `allow-unwrap-in-tests`.
 #![allow(clippy::unwrap_used)]
 
+mod backlogs;
 mod blocks;
 mod correct_leaders;
 mod fixture;

@@ -16,6 +16,8 @@ pub struct TestHost {
     pub network_time: Option<Duration>,
     pub origin: Origin,
     pub shards: BTreeSet<Entry>,
+    /// Whether every shard counts as stored, which saves the memory of `shards`.
+    pub has_all_shards: bool,
 }
 
 impl Host for TestHost {
@@ -44,7 +46,7 @@ impl Host for TestHost {
     }
 
     fn find_shard(&self, entry: &Entry) -> Option<bool> {
-        Some(self.shards.contains(entry))
+        Some(self.has_all_shards || self.shards.contains(entry))
     }
 
     fn is_unreachable(&self, _: &Public) -> bool {
@@ -69,6 +71,7 @@ impl Node {
             network_time: None,
             origin: fixture.origin.clone(),
             shards: BTreeSet::new(),
+            has_all_shards: false,
         };
         let (view, replica) = create_replica(fixture, index, uses_bls_key, &[]);
         Self { index, host, view, replica, log: Vec::new(), uses_bls_key }
@@ -118,7 +121,8 @@ fn create_replica(
     uses_bls_key: bool,
     log: &[Record],
 ) -> (Arc<View>, Replica) {
-    let (view, secret) = (Arc::<View>::default(), fixture.secrets[usize::from(index)].clone());
+    let view = Arc::new(View { limits: fixture.limits, ..View::default() });
+    let secret = fixture.secrets[usize::from(index)].clone();
     view.holdings.lock().set_term_start(0);
     view.holdings.lock().finish_scan([], Slot::MAX);
     let records = log.iter().map(|record| codec::decode(&record.encode()).unwrap());

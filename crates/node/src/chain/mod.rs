@@ -71,6 +71,7 @@ impl Chain {
         random_seed: Hash,
         ledger_probe: Option<Arc<dyn LedgerProbe>>,
     ) -> Self {
+        let limits = ledger_probe.as_ref().map(|probe| probe.get_state_limits());
         Self {
             timing: Timing::new(schedule.parameters()),
             schedule,
@@ -78,7 +79,7 @@ impl Chain {
             claim: Default::default(),
             agreement: ClockAgreement::new(clock.clone()),
             own_key,
-            ledger: Arc::default(),
+            ledger: Arc::new(View { limits: limits.unwrap_or_default(), ..View::default() }),
             ledger_probe,
             start_instant: Instant::now(),
             clock,

@@ -7,7 +7,8 @@
 //! report stays a candidate while it is stored but unclaimed.
 //!
 //! Faulty leaders can invent pending entries. Candidates are polled in the order in which they become
-//! due, so a real one waits only for earlier ones, which the ledger drops meanwhile.
+//! due, so a real one waits only for earlier ones, which the ledger drops meanwhile. An entry that the
+//! ledger's state has evicted undecided may have a receipt too, and stays a candidate.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -33,7 +34,8 @@ use super::{
 use crate::request::RequestError;
 
 /// The most candidates that only a listing has shown. A further one is of an open slot, which is
-/// incomplete anyway, and gets an event by its closure. The ledger's state bounds those with an event.
+/// incomplete anyway, and gets an event by its closure. The ledger's state bounds the pending ones with an
+/// event. In a larger table, an evicted one gets one poll for each sweep of the events.
 const MAX_LISTED_COUNT: usize = 65_536;
 /// The delay between the polls for one candidate doubles from one slot to this many.
 const MAX_RETRY_SLOTS: Slot = 16;
@@ -154,6 +156,17 @@ impl Candidates {
             *listed_count += usize::from(event_index.is_none());
             list_keys(&entry).into_iter().for_each(|key| *key_counts.entry(key).or_default() += 1);
         }
+    }
+
+    /// Removes `entry` unless it has an event, which only a later event decides.
+    pub(super) fn remove_listed(&self, entry: &Entry) {
+        if self.0.lock().entries.get(entry).is_some_and(|each| each.event_index.is_none()) {
+            self.remove(entry);
+        }
+    }
+
+    fn is_full(&self) -> bool {
+        self.0.lock().entries.len() > MAX_LISTED_COUNT
     }
 
     pub(super) fn remove(&self, entry: &Entry) {
@@ -307,6 +320,7 @@ impl Synchronizer {
                 self.read_ledger(|state| state.get_status(&entry)) == Some(Status::Pending);
             let is_absent = absent.contains(&position);
             let is_needed = match is_absent {
+                true if candidates.is_full() && !self.is_undecided(&entry) => false,
                 true => is_pending || !refuted.contains(&position),
                 false => is_pending && catalog.is_unclaimed(position),
             };

@@ -1,9 +1,14 @@
 //! Walks the ledger's retained events, newest first, and copies the guarantees that the store lacks.
 //! `inventory` then finds their shards missing. See `journal/completeness.md`.
 
-use std::{collections::BTreeMap, mem, ops::Range, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+    ops::Range,
+    sync::Arc,
+};
 
-use coreguard_ledger::{CoreSummary, Entry, Event, EventKind, State, Status};
+use coreguard_ledger::{CoreHistory, CoreSummary, Entry, Event, EventKind, State, Status};
 use coreguard_protocol::{CoreIndex, Hash, PeerDetails, Slot, messages::ListPosition};
 use coreguard_runtime::{Pool, run_blocking, sleep_approximately};
 use futures::{StreamExt, stream};
@@ -59,6 +64,8 @@ struct Walker {
     cores: Vec<CoreWalk>,
     /// The certified reports whose guarantee is not stored, each with its core and event index.
     absent: BTreeMap<ListPosition, (CoreIndex, u64)>,
+    /// The entries that the events of this step have certified or dropped.
+    decided: Vec<Entry>,
 }
 
 impl Synchronizer {
@@ -76,7 +83,12 @@ impl Synchronizer {
             ..CoreWalk::default()
         }));
         cores.resize_with(self.chain.parameters().core_count().into(), CoreWalk::default);
-        let mut walker = Walker { synchronizer: self.clone(), cores, absent: BTreeMap::new() };
+        let mut walker = Walker {
+            synchronizer: self.clone(),
+            cores,
+            absent: BTreeMap::new(),
+            decided: Vec::new(),
+        };
         // Validators that start together must not sweep together.
         let (interval, phase) = (self.get_sweep_interval(), self.chain.create_rng("walk").random());
         let mut sweep_time = Instant::now() + interval.mul_f64(phase);
@@ -144,9 +156,16 @@ impl Walker {
         let synchronizer = self.synchronizer.clone();
         // They limit the completeness until the walk of a later head has taken their place.
         let candidates = &synchronizer.custody.candidates;
-        let mut decided = candidates.list_sources();
-        decided.retain(|(entry, _)| !synchronizer.is_undecided(entry));
-        let remove_decided = || decided.iter().for_each(|(entry, _)| candidates.remove(entry));
+        let mut closed = candidates.list_sources();
+        closed.retain(|(entry, _)| !synchronizer.is_undecided(entry));
+        let remove_decided = |decided: &mut Vec<Entry>| {
+            let retained_start = synchronizer.chain.get_retained_start();
+            decided.drain(..).for_each(|entry| candidates.remove(&entry));
+            closed.iter().for_each(|(entry, _)| match entry.anchor_slot < retained_start {
+                true => candidates.remove(entry),
+                false => candidates.remove_listed(entry),
+            });
+        };
         let Some(head) = synchronizer.read_head() else { return (false, self) };
         for (core, summary) in self.cores.iter_mut().zip(&head.summaries) {
             core.follow_head(summary);
@@ -164,7 +183,7 @@ impl Walker {
         let progress = &synchronizer.custody.progress;
         if self.has_unread_events() {
             progress.set_walk(None);
-            remove_decided();
+            remove_decided(&mut self.decided);
             return (has_read.unwrap_or(false), self);
         }
         let mut overdue =
@@ -172,7 +191,7 @@ impl Walker {
         let absent_slots =
             overdue.next().map(|first| first..overdue.next_back().unwrap_or(first) + 1);
         progress.set_walk(Some(Walk { closed_end: head.closed_end, absent_slots }));
-        remove_decided();
+        remove_decided(&mut self.decided);
         progress.extend_coverage(head.current_slot.unwrap_or(head.closed_end), head.closed_end);
         (false, self)
     }
@@ -243,38 +262,54 @@ impl Walker {
     fn compare_events(&mut self, events: Vec<(u64, Event)>) -> Result<(), RequestError> {
         let Synchronizer { custody, chain, .. } = &*self.synchronizer;
         let mut certified = self.absent.clone();
-        let mut pending = BTreeMap::<Entry, u64>::new();
+        let (mut pending, mut decided) = (BTreeMap::<Entry, u64>::new(), Vec::new());
+        let retained_start = ListPosition::from_slot(chain.get_retained_start());
         for (index, Event { kind, entry, .. }) in events {
-            // The event that has decided it may follow the head of this step.
-            let may_be_pending = |state: &State| {
-                let event_count = self.cores[usize::from(entry.core)].event_count;
-                state.get_status(&entry) == Status::Pending
-                    || state.get_core_summary(entry.core).event_count > event_count
-            };
             match kind {
-                EventKind::Certified => {
-                    _ = certified.insert(get_position(&entry), (entry.core, index))
-                }
-                EventKind::Undecided
-                    if self.synchronizer.read_ledger(may_be_pending) == Some(true) =>
-                {
-                    pending.insert(entry, index);
-                }
-                EventKind::Undecided | EventKind::Dropped => {}
+                EventKind::Undecided if entry.anchor_slot < retained_start.anchor_slot => {}
+                EventKind::Undecided => _ = pending.insert(entry, index),
+                EventKind::Certified | EventKind::Dropped => decided.push(entry),
+            }
+            if kind == EventKind::Certified {
+                certified.insert(get_position(&entry), (entry.core, index));
             }
         }
-        let retained_start = ListPosition::from_slot(chain.get_retained_start());
+        decided.iter().for_each(|entry| _ = pending.remove(entry));
         let certified = certified.split_off(&retained_start);
         let positions = certified.keys().copied().chain(pending.keys().map(get_position));
         let absent = custody.catalog.select_absent(positions.collect())?;
         self.absent = certified.into_iter().filter(|(key, _)| absent.contains(key)).collect();
-        for (entry, index) in pending {
-            let position = get_position(&entry);
-            if absent.contains(&position) || custody.catalog.is_unclaimed(position) {
-                custody.candidates.insert(entry, Some(index));
+        pending.retain(|entry, _| {
+            let position = get_position(entry);
+            absent.contains(&position) || custody.catalog.is_unclaimed(position)
+        });
+        self.remove_decided_entries(&mut pending);
+        pending
+            .into_iter()
+            .for_each(|(entry, index)| custody.candidates.insert(entry, Some(index)));
+        self.decided.append(&mut decided);
+        Ok(())
+    }
+
+    /// Removes those of `undecided` that an event up to the head of this step has decided. The state
+    /// does not tell them from the entries that it has evicted. It blocks on the disk.
+    fn remove_decided_entries(&self, undecided: &mut BTreeMap<Entry, u64>) {
+        let synchronizer = &self.synchronizer;
+        let is_closed = |entry: &&Entry| {
+            synchronizer.read_ledger(|state| state.get_status(entry)) == Some(Status::Closed)
+        };
+        let slots = undecided.keys().filter(is_closed).map(|entry| (entry.core, entry.anchor_slot));
+        for (core, slot) in BTreeSet::from_iter(slots) {
+            let is_selected = |entry: &Entry| undecided.contains_key(entry);
+            let find = |history: &CoreHistory| history.find_slot_events(slot, is_selected);
+            let found = synchronizer.ledger.query_events(core, find);
+            let event_count = self.cores[usize::from(core)].event_count;
+            for (entry, (index, event)) in found.into_iter().flat_map(|found| found.events) {
+                if event.kind != EventKind::Undecided && index < event_count {
+                    undecided.remove(&entry);
+                }
             }
         }
-        Ok(())
     }
 
     /// Copies several batches at once, each from its own peer. Their number grows while they are fast.

@@ -96,7 +96,7 @@ pub async fn exceed_quota(
     let Some(pair) = pair else { return };
     *workload.counters.entry("attempts to exceed a quota").or_default() += 1;
     let (parameters, slot) = (cluster.parameters().clone(), cluster.get_slot());
-    let quota = get_group_quota(&parameters, slot);
+    let quota = get_group_quota(cluster, slot);
     // Two thirds of holders lift the quota, and more than a third keep a report from being excluded.
     let max_set_len =
         (parameters.two_thirds() - pair.len() - 1).min(parameters.confirmation_threshold() - 1);

@@ -10,6 +10,7 @@ mod final_follower;
 mod follower;
 mod history;
 mod ledger_checks;
+mod ledger_episodes;
 mod ledger_lies;
 mod reads;
 mod retirement;
@@ -17,6 +18,7 @@ mod workload;
 
 use std::{collections::BTreeMap, time::Duration};
 
+use coreguard_ledger::StateLimits;
 use coreguard_network::simulation::Link;
 use coreguard_node::ShardRelay;
 use coreguard_protocol::{EpochIndex, Slot, ValIndex};
@@ -33,6 +35,10 @@ const ROUND_COUNT: usize = 8;
 const LARGE_VALIDATOR_COUNT: ValIndex = 42;
 /// One seed in this many has that many validators.
 const LARGE_SEED_INTERVAL: u64 = 64;
+/// Earlier seeds, which include those of the tests, draw no budget, no bounds and no ledger episode.
+const FIRST_LEDGER_SEED: u64 = 100;
+/// With a higher budget, the forgeries that exceed a quota take too long.
+const MAX_FLOODED_PACKAGES_PER_SLOT: u32 = 8;
 /// The last epoch at which `Turnover::DuringFaults` replaces a validator.
 const MAX_REPLACEMENT_EPOCH: EpochIndex = 3;
 /// A node whose clock was wrong retries twice per slot, and lost peers are redialed with a backoff.
@@ -54,6 +60,7 @@ enum Turnover {
 /// Runs the scenario that `seed` determines.
 pub fn run_seed(seed: u64) -> Outcome<Counters> {
     let (config, turnover) = draw_config(seed);
+    let may_exceed_quota = config.packages_per_slot <= MAX_FLOODED_PACKAGES_PER_SLOT;
     simulate(config, async |cluster| {
         tracing::info!(parameters = ?cluster.parameters(), ?turnover, "starting");
         let (mut workload, follower) = (Workload::new(cluster), Follower::start(cluster));
@@ -77,7 +84,7 @@ pub fn run_seed(seed: u64) -> Outcome<Counters> {
         if cluster.rng.random_ratio(1, 4) {
             faulty_guarantors::forward_false_assurances(cluster, &mut workload, &injector).await;
         }
-        if cluster.rng.random_ratio(1, 10) {
+        if cluster.rng.random_ratio(1, 10) && may_exceed_quota {
             faulty_guarantors::exceed_quota(cluster, &mut workload, &injector).await;
         }
         if cluster.rng.random_ratio(1, 6) {
@@ -109,6 +116,9 @@ pub fn run_seed(seed: u64) -> Outcome<Counters> {
             injector.heal(cluster, heal_probability).await;
         }
         injector.heal(cluster, 1.0).await;
+        if seed >= FIRST_LEDGER_SEED {
+            ledger_episodes::run_episodes(cluster, &mut workload, &injector).await;
+        }
         if cluster.rng.random_ratio(1, 4) {
             injector.restart_all(cluster).await;
         }
@@ -172,6 +182,18 @@ fn draw_config(seed: u64) -> (ClusterConfig, Turnover) {
     config.uses_bls_keys = rng.random_ratio(1, 8);
     config.block_ms =
         (validator_count < LARGE_VALIDATOR_COUNT && rng.random_ratio(1, 4)).then_some(1_000);
+    if seed >= FIRST_LEDGER_SEED {
+        // Each power of two is equally likely as the maximum.
+        let max_count = 1_u32 << rng.random_range(0..=9);
+        config.packages_per_slot = rng.random_range(max_count.div_ceil(2)..=max_count);
+        if rng.random() {
+            config.state_limits = StateLimits {
+                max_certified_count: rng.random_range(4..=64),
+                max_closed_count: rng.random_range(32..=256),
+                ..StateLimits::default()
+            };
+        }
+    }
     (config, turnover)
 }
 

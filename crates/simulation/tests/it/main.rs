@@ -39,6 +39,7 @@ mod late_guarantees;
 mod ledger;
 mod ledger_disks;
 mod ledger_events;
+mod ledger_floods;
 mod ledger_halts;
 mod ledger_reads;
 mod ledger_recovery;
