@@ -2,30 +2,38 @@
 
 import asyncio
 import logging
-import sys
 import traceback
 from collections.abc import Callable
 from contextlib import suppress
 from functools import cache, partial
-from threading import Thread
+from importlib.machinery import BuiltinImporter, ModuleSpec
+from importlib.util import module_from_spec
 from typing import Any, Generic, TypeVar
 
 from . import _native
 from ._native import Call
+from ._worker import build_worker_command
 
 T = TypeVar("T")
-
-# In a PVM worker, the library takes over the process as soon as it is loaded.
-_WORKER_SCRIPT = (
-    "import sys, _imp; _imp.create_dynamic(type(sys.__spec__)('_native', None, origin=sys.argv[1]))"
-)
 
 
 @cache
 def start_runtime() -> None:
     """Starts the threads that all clients share."""
-    _native.start_runtime([sys.executable, "-I", "-S", "-c", _WORKER_SCRIPT, _native.__file__])
-    Thread(target=_dispatch_messages, name="coreguard", daemon=True).start()
+    _native.start_runtime(build_worker_command())
+    _start_native_thread(_dispatch_messages)
+
+
+def _start_native_thread(function: Callable[[], None]) -> None:
+    """Runs `function` in a daemon thread of the operating system.
+
+    gevent and eventlet make `threading` and `_thread` start greenlets, and one that blocks in Rust
+    would stop all others. A new instance of the built-in module has the original functions.
+    """
+    spec = ModuleSpec("_thread", BuiltinImporter(), origin="built-in")
+    module = module_from_spec(spec)
+    BuiltinImporter.exec_module(module)
+    module.start_new_thread(function, ())
 
 
 def _dispatch_messages() -> None:
