@@ -67,6 +67,8 @@ pub enum Error {
     TransactionReverted(String),
     #[error("no block has included the transaction {0} in time; it may still be pending")]
     TransactionTimeout(String),
+    #[error("the outcome of the transaction {hashes} is unknown")]
+    TransactionUnknown { hashes: String, source: Box<Error> },
 }
 
 impl Error {

@@ -46,8 +46,10 @@ pub struct VerifierStatus {
 
 impl VerifierStatus {
     /// Returns whether `header` names other voters, or would extend the trust enough to be worth its gas.
-    pub fn needs_header(&self, header: &Header) -> bool {
-        let trusted_until = Duration::from_millis(header.time_ms) + self.trusting_period;
+    /// The contract limits the header's time to `l1_time`, which is that of its next block.
+    pub fn needs_header(&self, header: &Header, l1_time: Duration) -> bool {
+        let trusted_until =
+            Duration::from_millis(header.time_ms).min(l1_time) + self.trusting_period;
         let extension = trusted_until.saturating_sub(self.trusted_until);
         header.get_position() > self.position
             && (header.next_voters_hash != self.voters_hash

@@ -6,6 +6,7 @@ use anyhow::{Context, Result, ensure};
 use coreguard_client::Client;
 use coreguard_evm::{Account, Address, Chain, Error, Verifier};
 use coreguard_ledger::FinalityProof;
+use coreguard_runtime::{Clock, SystemClock};
 use tokio::time::sleep;
 
 use crate::{
@@ -166,10 +167,11 @@ async fn feed_verifier(args: FeedArgs) -> Result<Report> {
 /// Sends the transactions that are due, and returns their gas.
 async fn update_verifier(client: &Client, verifier: &Verifier, account: &Account) -> Result<u64> {
     let status = verifier.fetch_status().await?;
-    if status.is_initialized && !status.needs_header(&client.fetch_ledger_head().await?) {
+    let l1_time = verifier.chain.fetch_present_time(SystemClock.now()).await?;
+    if status.is_initialized && !status.needs_header(&client.fetch_ledger_head().await?, l1_time) {
         let trusted_until = format_time(status.trusted_until);
         ensure!(
-            client.clock().now() < status.trusted_until,
+            l1_time < status.trusted_until,
             "its trust has expired at {trusted_until}, and the ledger has no later head"
         );
         return Ok(0);

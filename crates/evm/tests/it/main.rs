@@ -5,4 +5,5 @@
 mod anvil;
 mod fixture;
 mod proofs;
+mod transactions;
 mod voters;

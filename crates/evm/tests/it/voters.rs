@@ -175,11 +175,18 @@ async fn trust_ends_one_period_after_the_time_of_the_last_head() {
     let submit_head =
         async |header| verifier.submit_head(account, &committee.sign_header(header, 0..5)).await;
     let status = verifier.fetch_status().await.unwrap();
-    assert!(!status.needs_header(&create_header(101, TRUSTING_PERIOD / 8)));
-    assert!(status.needs_header(&create_header(101, TRUSTING_PERIOD / 6)));
+    assert!(!status.needs_header(&create_header(101, TRUSTING_PERIOD / 8), Duration::MAX));
+    assert!(status.needs_header(&create_header(101, TRUSTING_PERIOD / 6), Duration::MAX));
+    // A header from the future is due only once the L1's own time has advanced, also without a block.
+    let future = create_header(101, 5 * TRUSTING_PERIOD);
+    for (elapsed, is_due) in [(Duration::ZERO, false), (TRUSTING_PERIOD / 6, true)] {
+        verifier.chain.send_request("evm_increaseTime", &[elapsed.as_secs().into()]).await.unwrap();
+        let l1_time = verifier.chain.fetch_present_time(Duration::MAX).await.unwrap();
+        assert_eq!(status.needs_header(&future, l1_time), is_due);
+    }
 
     // Neither a late transaction nor a header from the future extends the trust further.
-    fixture.advance_time(TRUSTING_PERIOD / 2).await;
+    fixture.advance_time(TRUSTING_PERIOD / 2 - TRUSTING_PERIOD / 6).await;
     submit_head(create_header(101, TRUSTING_PERIOD / 4)).await.unwrap();
     let trusted_until = verifier.fetch_status().await.unwrap().trusted_until;
     assert_eq!(
