@@ -18,12 +18,19 @@ use coreguard_client::ArchiveStore;
 use coreguard_runtime::{UnexpandedPath, check_expanded};
 use futures::{FutureExt, TryStreamExt, future::BoxFuture};
 use object_store::{
-    GetOptions, GetResultPayload, ObjectStore, ObjectStoreExt, local::LocalFileSystem,
+    GetOptions, GetResultPayload, ObjectStore, ObjectStoreExt, PutPayload, local::LocalFileSystem,
 };
 use tokio::time::timeout;
 
-/// A read fails after this time without a byte.
+/// A request fails after this time without a byte.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(30);
+/// The bytes per second that a transfer must reach while its progress is not observable.
+const MIN_UNOBSERVED_RATE: u64 = 64 << 10;
+
+/// Returns the timeout of a step that shows no progress while it transfers up to `len` bytes.
+fn get_transfer_timeout(len: u64) -> Duration {
+    SILENCE_TIMEOUT + Duration::from_secs(len / MIN_UNOBSERVED_RATE)
+}
 
 /// Why a store cannot be opened.
 #[derive(Debug, thiserror::Error)]
@@ -42,16 +49,16 @@ pub enum OpenError {
 /// Opens the store at `url`, which is the path of a directory, `file:///PATH` or `s3://BUCKET/PREFIX`.
 /// The `AWS_` variables of the environment configure S3. It sends no request.
 pub fn open_store(url: &str) -> Result<Arc<dyn ArchiveStore>, OpenError> {
-    let store: Box<dyn ObjectStore> = match url.strip_prefix("s3://") {
-        Some(location) => Box::new(s3::open_bucket(location, std::env::vars_os())?),
+    Ok(Arc::new(match url.strip_prefix("s3://") {
+        Some(location) => Store::from_bucket(s3::open_bucket(location, std::env::vars_os())?),
         None => {
             let path = parse_directory(url)?;
             fs::read_dir(path).map_err(describe_directory_error(path))?;
             // By default a successful put is not durable.
-            Box::new(LocalFileSystem::new_with_prefix(path)?.with_fsync(true))
+            let objects = Box::new(LocalFileSystem::new_with_prefix(path)?.with_fsync(true));
+            Store { objects, has_put_timeout: false }
         }
-    };
-    Ok(Arc::new(Store(store)))
+    }))
 }
 
 /// As [`open_store`], but it creates a missing directory.
@@ -85,17 +92,35 @@ fn create_directory(path: &Path) -> io::Result<()> {
     parents.try_for_each(|parent| File::open(parent)?.sync_all())
 }
 
-struct Store(Box<dyn ObjectStore>);
+struct Store {
+    objects: Box<dyn ObjectStore>,
+    /// Whether `objects` ends a silent put itself. A directory does not, as on a stalled NFS mount.
+    has_put_timeout: bool,
+}
 
 impl Store {
+    fn from_bucket(bucket: impl ObjectStore) -> Self {
+        Self { objects: Box::new(bucket), has_put_timeout: true }
+    }
+
+    async fn write_object(&self, path: &str, payload: PutPayload) -> io::Result<()> {
+        let (path, len) = (path.into(), payload.content_length() as u64);
+        let put = self.objects.put(&path, payload);
+        match self.has_put_timeout {
+            true => put.await?,
+            false => timeout(get_transfer_timeout(len), put).await??,
+        };
+        Ok(())
+    }
+
     async fn read_range(&self, path: &str, range: Range<u64>) -> io::Result<Option<Bytes>> {
         let (path, options) = (path.into(), GetOptions::new().with_range(Some(range.clone())));
-        let result = match timeout(SILENCE_TIMEOUT, self.0.get_opts(&path, options)).await? {
+        let result = match timeout(SILENCE_TIMEOUT, self.objects.get_opts(&path, options)).await? {
             Ok(result) => result,
             Err(object_store::Error::NotFound { .. }) => return Ok(None),
             // A range after the end of a truncated object has no error variant of its own.
             Err(error) => {
-                return match timeout(SILENCE_TIMEOUT, self.0.head(&path)).await {
+                return match timeout(SILENCE_TIMEOUT, self.objects.head(&path)).await {
                     Ok(Ok(object)) if object.size <= range.start => Ok(Some(Bytes::new())),
                     _ => Err(error.into()),
                 };
@@ -103,7 +128,8 @@ impl Store {
         };
         // A file's stream would take one blocking task for each 8 KiB.
         if let GetResultPayload::File(..) = result.payload {
-            return Ok(Some(result.bytes().await?));
+            let max_duration = get_transfer_timeout(result.range.end - result.range.start);
+            return Ok(Some(timeout(max_duration, result.bytes()).await??));
         }
         let len = (result.range.end - result.range.start).min(range.end - range.start) as usize;
         let (mut bytes, mut chunks) = (Vec::with_capacity(len), result.into_stream());
@@ -126,13 +152,17 @@ impl ArchiveStore for Store {
     }
 
     fn put_object<'a>(&'a self, path: &'a str, parts: Vec<Bytes>) -> BoxFuture<'a, io::Result<()>> {
-        async move { Ok(self.0.put(&path.into(), parts.into_iter().collect()).await.map(drop)?) }
-            .boxed()
+        self.write_object(path, parts.into_iter().collect()).boxed()
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use object_store::{
+        memory::InMemory,
+        throttle::{ThrottleConfig, ThrottledStore},
+    };
+
     use super::*;
 
     #[tokio::test]
@@ -148,6 +178,17 @@ mod tests {
         }
         assert_eq!(store.get_range("a/c", 0..1).await?, None);
         Ok(())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn stalled_put_to_a_directory_fails() {
+        let config =
+            ThrottleConfig { wait_put_per_call: 2 * SILENCE_TIMEOUT, ..Default::default() };
+        let objects = Box::new(ThrottledStore::new(InMemory::new(), config));
+        let store = Store { objects, has_put_timeout: false };
+        let error = store.put_object("a", vec!["0".into()]).await.unwrap_err();
+        assert_eq!(error.kind(), io::ErrorKind::TimedOut);
+        store.put_object("a", vec![vec![0; 12 << 20].into()]).await.unwrap();
     }
 
     #[test]

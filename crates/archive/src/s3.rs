@@ -98,7 +98,7 @@ mod tests {
                 _ = stream.write_all(&body);
             }
         });
-        Ok(Store(Box::new(open_bucket("bucket", [variable].into_iter())?)))
+        Ok(Store::from_bucket(open_bucket("bucket", [variable].into_iter())?))
     }
 
     #[tokio::test]
