@@ -10,13 +10,15 @@ use coreguard_ledger::{
     Certification, CoreEvents, Entry, EventKind, EventRange, FinalityProof, InvalidProof,
 };
 use coreguard_protocol::{
-    CoreIndex, EpochIndex, GuaranteeError, Slot, VerifiedGuarantee, messages::GuaranteeKey,
+    CoreIndex, EpochIndex, GuaranteeError, ReportGuarantee, Slot, VerifiedGuarantee,
+    messages::GuaranteeKey,
 };
+use coreguard_refine::BuilderAuthorizer;
 use coreguard_runtime::{Pool, run_blocking};
 use futures::{StreamExt, future::join_all, stream};
 
 use super::{
-    ArchiveError, ignore_fault,
+    ArchiveError, ArchiveSelection, ignore_fault,
     objects::{EventRecord, Location},
 };
 use crate::{Client, Error};
@@ -183,7 +185,7 @@ impl Client {
 
     /// Returns the event at `location`, which ends a complete subtree before `trusted`. If `loaded` is
     /// not that event, it tries the copy in the next record, and then the validators.
-    async fn verify_link(
+    pub(super) async fn verify_link(
         &self,
         location @ (core, index): Location,
         loaded: Result<EventRange, ArchiveError>,
@@ -217,8 +219,16 @@ impl Client {
                 break;
             }
             let gap = progress.lost.get(&indices.start);
-            let index = gap.map_or(indices.start, |gap| gap.end - 1);
-            (has_gap, indices.start) = (has_gap || gap.is_some(), index + 1);
+            let start = indices.start;
+            indices.start = gap.map_or(start + 1, |gap| gap.end);
+            let index = match gap {
+                Some(gap) => {
+                    self.find_last_selected(core, start..gap.end, progress.selection).await?
+                }
+                None => Some(start),
+            };
+            let Some(index) = index else { continue };
+            has_gap |= gap.is_some();
             let loaded = ignore_fault(archive.load_event(parameters, (core, index)).await)?;
             let is_copied = match &loaded {
                 // Its package can expire after the record is written, and read errors can cause a gap.
@@ -245,6 +255,30 @@ impl Client {
             tracing::warn!(core, first_slot, "the archive has no packages of earlier slots");
         }
         Ok(first_slot)
+    }
+
+    /// Returns the last of `indices` whose package an archive with `selection` may have had to copy.
+    async fn find_last_selected(
+        &self,
+        core: CoreIndex,
+        indices: Range<u64>,
+        selection: ArchiveSelection,
+    ) -> Result<Option<u64>, Error> {
+        let has_builder = |guarantee: &ReportGuarantee, builder| {
+            BuilderAuthorizer { core, builder }.hash() == guarantee.report.authorizer_hash
+        };
+        let is_selected = |(record, range): (EventRecord, EventRange)| {
+            let pair = record.guarantee.as_ref().zip(selection.builder);
+            selection.has_event(&range.events[0])
+                && pair.is_none_or(|(guarantee, builder)| has_builder(guarantee, builder))
+        };
+        for index in indices.rev() {
+            let loaded = self.get_archive()?.load_event(self.parameters(), (core, index)).await;
+            if ignore_fault(loaded)?.is_none_or(is_selected) {
+                return Ok(Some(index));
+            }
+        }
+        Ok(None)
     }
 
     /// Returns the unverified index of the last archived event of `core` before `first_slot`, or else

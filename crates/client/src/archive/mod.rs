@@ -6,14 +6,18 @@
 //! | `contents` | The object with a package's exports and bundle |
 //! | `events` | Reads and verifies events, guarantees and proofs |
 //! | `packages` | Reads and verifies data, and chooses between the network and the archive |
+//! | `present_proofs` | Proves an archived event against the present head |
 //! | `writer` | Copies one core |
+//! | `locations` | Writes the events of a package hash |
 //! | `checked_store`, `progress`, `proofs` | The writer's checks of its store, its progress and old records |
 
 mod checked_store;
 mod contents;
 mod events;
+mod locations;
 mod objects;
 mod packages;
+mod present_proofs;
 mod progress;
 mod proofs;
 mod writer;

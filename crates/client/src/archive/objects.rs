@@ -17,8 +17,8 @@ use std::{fmt, ops::Range, sync::Arc};
 use bytes::Bytes;
 use coreguard_coding::hash_many;
 use coreguard_ledger::{
-    CertifiedHeader, EventRange, KeyAnnouncement, MAX_READ_REPLY_LEN, RangeAnswer, RangeQuery,
-    RangeStart,
+    CertifiedHeader, Event, EventKind, EventRange, KeyAnnouncement, MAX_READ_REPLY_LEN,
+    RangeAnswer, RangeQuery, RangeStart,
 };
 use coreguard_protocol::{
     CoreIndex, Hash, NetworkId, Parameters, Public, ReportGuarantee, Slot,
@@ -59,6 +59,13 @@ pub struct ArchiveSelection {
     pub builder: Option<Public>,
     /// Their earliest anchor slot.
     pub first_slot: Slot,
+}
+
+impl ArchiveSelection {
+    /// Returns whether the archive keeps the report of `event`, which it does for every builder.
+    pub(super) fn has_event(&self, event: &Event) -> bool {
+        event.kind == EventKind::Certified && event.entry.anchor_slot >= self.first_slot
+    }
 }
 
 impl fmt::Display for ArchiveSelection {

@@ -10,9 +10,7 @@ use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use coreguard_coding::Exports;
-use coreguard_ledger::{
-    CoreEvents, Entry, Event, EventKind, EventRange, MAX_READ_RANGES, RangeStart,
-};
+use coreguard_ledger::{CoreEvents, Entry, Event, EventRange, MAX_READ_RANGES, RangeStart};
 use coreguard_protocol::{
     CoreIndex, Hash, SEGMENT_LEN, Slot, VerifiedGuarantee, codec, messages::GuaranteeKey,
 };
@@ -27,6 +25,7 @@ use super::{
     checked_store::CheckedStore,
     contents::encode_contents,
     ignore_fault,
+    locations::save_package_locations,
     objects::{EventRecord, Location},
     progress::{clip_indices, subtract_indices},
     proofs::ProofVerifier,
@@ -192,6 +191,7 @@ impl ArchiveWriter {
                 return Ok(summary.event_count);
             }
             let last = self.load_last_event().await?;
+            let last = last.filter(|range| range.get_indices().start >= summary.event_count);
             if last.is_some_and(|range| range.events[0].height <= header.height) {
                 return Err(Error::LedgerFork { core, height: header.height });
             }
@@ -200,24 +200,48 @@ impl ArchiveWriter {
         Err(Error::LedgerUnavailable)
     }
 
-    /// Returns the last event that the archive has passed, unless it is unreadable.
+    /// Returns the last readable one of the events of the last batch.
     async fn load_last_event(&self) -> Result<Option<EventRange>, Error> {
-        let Some(index) = self.progress.indices.clone().next_back() else { return Ok(None) };
-        let load =
-            self.client.get_archive()?.load_event(self.client.parameters(), (self.core, index));
-        Ok(ignore_fault(load.await)?.map(|(_, range)| range))
+        let (archive, parameters) = (self.client.get_archive()?, self.client.parameters());
+        for index in self.progress.indices.clone().rev().take(MAX_READ_RANGES) {
+            let loaded = ignore_fault(archive.load_event(parameters, (self.core, index)).await)?;
+            if let Some((_, range)) = loaded {
+                return Ok(Some(range));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Fails if the ledger of `page` lacks the archive's events, whose records it would then overwrite.
+    async fn check_fork(&self, page: &CoreEvents) -> Result<(), Error> {
+        let Some(last) = self.load_last_event().await? else { return Ok(()) };
+        let (core, indices) = (self.core, last.get_indices());
+        let has_forked = if indices.end == page.range.get_indices().start {
+            last.verify_before(&page.range).is_err()
+        } else {
+            let stored = self.client.fetch_stored_events(core, indices.clone()).await?.range;
+            stored.get_indices() == indices && stored != last
+        };
+        if has_forked {
+            Err(Error::LedgerFork { core, height: page.header.height })
+        } else {
+            Ok(())
+        }
     }
 
     /// Makes the last batch pending if the store lacks its last record. The store may have been replaced
-    /// just before the write of the progress.
+    /// just before the write of the progress. An unreadable record does not show that.
     async fn check_last_batch(&mut self) -> Result<(), Error> {
         let Range { start, end } = self.progress.indices;
-        if start < end
-            && !self.progress.lost.contains(&(end - 1))
-            && self.load_last_event().await?.is_none()
-        {
-            let indices = start.max(end.saturating_sub(MAX_READ_RANGES as u64))..end;
-            self.progress.pending.extend(self.progress.lost.gaps(&indices));
+        if start >= end || self.progress.lost.contains(&(end - 1)) {
+            return Ok(());
+        }
+        match self.client.get_archive()?.load_record((self.core, end - 1)).await {
+            Err(ArchiveError::Missing(_)) => {
+                let indices = start.max(end.saturating_sub(MAX_READ_RANGES as u64))..end;
+                self.progress.pending.extend(self.progress.lost.gaps(&indices));
+            }
+            result => drop(ignore_fault(result)?),
         }
         Ok(())
     }
@@ -303,11 +327,8 @@ impl ArchiveWriter {
         } else {
             None
         };
-        if let Some(ProvenEvents { page, .. }) = proven.as_ref().filter(|_| is_new)
-            && let Some(last) = self.load_last_event().await?
-            && last.verify_before(&page.range).is_err()
-        {
-            return Err(Error::LedgerFork { core, height: page.header.height });
+        if let Some(ProvenEvents { page, .. }) = &proven {
+            self.check_fork(page).await?;
         }
         let mut damaged = Vec::new();
         let batch = match proven {
@@ -367,8 +388,7 @@ impl ArchiveWriter {
     }
 
     fn is_selected(&self, event: &Event) -> bool {
-        event.kind == EventKind::Certified
-            && event.entry.anchor_slot >= self.progress.selection.first_slot
+        self.progress.selection.has_event(event)
     }
 
     /// Writes the record of each of the `proven` events.
@@ -460,7 +480,7 @@ impl ArchiveWriter {
             return Ok(Outcome::Complete);
         }
         let outcome = self.copy_contents(location, guarantee, is_expired).await?;
-        self.save_package_locations(batch, location, entry).await?;
+        save_package_locations(client, &batch.page.range, location, entry).await?;
         // Of several packages with one root, a lookup needs one whose contents are stored.
         if matches!(outcome, Outcome::Complete | Outcome::Copied) && guarantee.export_count() > 0 {
             let archive = client.get_archive()?;
@@ -501,40 +521,6 @@ impl ArchiveWriter {
         let path = archive.get_key_path(GuaranteeKey::Report(guarantee.report_hash()));
         archive.put_parts(&path, run_blocking(Pool::Short, encode).await).await?;
         Ok(Outcome::Copied)
-    }
-
-    /// Makes the package hash of `entry` lead to its event.
-    async fn save_package_locations(
-        &self,
-        batch: &Batch,
-        location: Location,
-        entry: Entry,
-    ) -> Result<(), Error> {
-        let (archive, key) =
-            (self.client.get_archive()?, GuaranteeKey::Package(entry.package_hash.into()));
-        let saved = ignore_fault(archive.load_locations(key).await)?.unwrap_or_default();
-        // A second location tells a reader that guarantors have signed different reports.
-        let mut other = None;
-        for &candidate in saved.iter().filter(|&&candidate| candidate != location) {
-            let loaded = archive.load_event(self.client.parameters(), candidate).await;
-            let is_rival = |(_, range): (_, EventRange)| {
-                range.events[0].entry.package_hash == entry.package_hash
-            };
-            other = other.or(ignore_fault(loaded)?.is_some_and(is_rival).then_some(candidate));
-        }
-        let mut events = batch.page.range.get_indices().zip(&batch.page.range.events);
-        let concurrent = events.find(|&(index, event)| {
-            index != location.1
-                && event.kind == EventKind::Certified
-                && event.entry.package_hash == entry.package_hash
-        });
-        let other = other.or(concurrent.map(|(index, _)| (self.core, index)));
-        let mut locations = Vec::from_iter(other.into_iter().chain([location]));
-        locations.sort_unstable();
-        if locations != saved {
-            archive.put_value(&archive.get_key_path(key), codec::encode(&locations)).await?;
-        }
-        Ok(())
     }
 
     /// Returns whether the archive has the intact contents of `guarantee`.

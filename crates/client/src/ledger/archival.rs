@@ -35,14 +35,31 @@ impl Client {
             end_slot: Slot::MAX,
             max_count: 1,
         }));
-        let (present, queries, indices) = (&self.fetch_present_epoch().await?, &queries, &indices);
+        self.fetch_range_proofs(&queries, &indices).await
+    }
+
+    /// Returns the proof of the empty range after the last event of `core`.
+    pub(crate) async fn fetch_end_proof(&self, core: CoreIndex) -> Result<ProvenEvents, Error> {
+        let start = RangeStart::Index(u64::MAX);
+        let query = RangeQuery { core, start, end_slot: Slot::MAX, max_count: 0 };
+        self.fetch_range_proofs(&[query], &(0..0)).await
+    }
+
+    /// Returns answers to `queries` that together have exactly the events at `indices`.
+    async fn fetch_range_proofs(
+        &self,
+        queries: &[RangeQuery],
+        indices: &Range<u64>,
+    ) -> Result<ProvenEvents, Error> {
+        let present = &self.fetch_present_epoch().await?;
         let request = |peer: PeerDetails| async move {
             let bounds = (self.ledger.get_position(), CATCH_UP_WAIT);
-            let query = ReadQuery::Ranges(queries.clone());
+            let query = ReadQuery::Ranges(queries.to_vec());
             let ReadReply { head, answer } =
                 self.request_trusted_reply(present, &peer, bounds, &query).await?;
-            let pages =
-                self.verify_ranges(&head.header, queries, answer.clone()).unwrap_or_default();
+            let pages = self
+                .verify_ranges(&head.header, queries, answer.clone())
+                .ok_or(Failure::Refused)?;
             let proven = pages.iter().flat_map(|page| page.range.get_indices());
             let (ReadAnswer::Ranges(proofs), true) = (answer, proven.eq(indices.clone())) else {
                 return Err(Failure::Refused);

@@ -23,15 +23,26 @@ impl Client {
 
     async fn wait_for_bls_proof(&self, entry: Entry) -> Result<(FinalityProof, Vec<u8>), Error> {
         loop {
-            let proof = self.wait_for_entry_proof(entry).await?;
+            let min_position = self.fetch_ledger_head().await?.get_position();
+            let mut proof = self.wait_for_entry_proof(entry).await?;
+            let get_position =
+                |proof: &FinalityProof| proof.certification.head.header.get_position();
+            if self.has_archive() && get_position(&proof) < min_position {
+                match Box::pin(self.prove_archived_entry(entry)).await {
+                    Err(error) if error.is_archive_fault() => {
+                        tracing::warn!(%error, "using the archived head, whose voters may be replaced");
+                    }
+                    result => proof = result?,
+                }
+            }
             let head = &proof.certification.head;
             if self.has_bls_quorum(head)
                 && let Some(encoded) = proof.certification.encode_for_evm()
             {
                 return Ok((proof, encoded));
             }
-            // An archive has no other proof.
-            if self.get_ledger_head().is_some_and(|head| entry.anchor_slot < head.history_start) {
+            // Only a later head of the validators can have more signatures.
+            if get_position(&proof) < min_position {
                 let expiry_slot = self.parameters().get_expiry_slot(entry.anchor_slot);
                 let package = entry.package_hash.into();
                 return Err(coreguard_recovery::Error::Expired { package, expiry_slot }.into());

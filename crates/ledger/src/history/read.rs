@@ -10,7 +10,7 @@ use coreguard_protocol::{
 use super::{CertifiedHeader, CoreHistory, EventProof, InvalidProof, RangeProof, SummaryProof};
 use crate::{
     CoreSummary, Entry, Event, EventKind, EventRange, Header, KeyAnnouncement, Position,
-    tree::{fold_peaks, iterate_siblings, iterate_subtrees},
+    tree::{fold_peaks, hash_leaf, iterate_siblings, iterate_subtrees},
 };
 
 /// The most ranges of one read, with which its request is still a small message.
@@ -180,6 +180,33 @@ impl RangeAnswer {
         let compute_root = |sibling: Range<u64>| match sibling.start < index {
             true => peaks.pop(),
             false => later_roots.split_off(..iterate_subtrees(sibling).count()).map(fold_peaks),
+        };
+        let path = iterate_siblings(index, self.summary.summary.event_count).map(compute_root);
+        let summary = self.summary.clone();
+        Some(EventProof { event, index, path: path.collect::<Option<_>>()?, summary })
+    }
+
+    /// Returns an unverified proof of the first event of `target`, against this answer's head. The answer
+    /// must be the empty range at that head, and `links` must have the events at its
+    /// [link indices](EventRange::iterate_link_indices).
+    pub fn prove_linked_event(
+        &self,
+        target: &EventRange,
+        links: &[EventRange],
+    ) -> Option<EventProof> {
+        let (&event, index) = (target.events.first()?, target.start.leaf_count);
+        let mut peaks = target.start.peaks.clone();
+        let compute_root = |sibling: Range<u64>| {
+            if sibling.start < index {
+                return peaks.pop();
+            }
+            // Each later sibling ends with a link, or at the head.
+            let mut ranges = links.iter().chain([&self.range.range]);
+            let EventRange { start, events } =
+                ranges.find(|range| range.get_indices().end == sibling.end)?;
+            let inner_peaks = (iterate_subtrees(0..start.leaf_count).zip(&start.peaks))
+                .filter_map(|(subtree, &peak)| (subtree.start >= sibling.start).then_some(peak));
+            Some(fold_peaks(&Vec::from_iter(inner_peaks.chain(events.iter().map(hash_leaf)))))
         };
         let path = iterate_siblings(index, self.summary.summary.event_count).map(compute_root);
         let summary = self.summary.clone();

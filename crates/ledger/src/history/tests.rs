@@ -296,3 +296,21 @@ fn range_from_a_copy_of_a_former_boundary_starts_at_the_last_expired_event() {
         assert_eq!(page.range.get_indices().start, last_expired);
     }
 }
+
+#[test]
+fn links_give_the_proof_of_every_event_at_the_head() {
+    for head_slot in 0..60 {
+        let fixture = Fixture::new(head_slot.into(), head_slot);
+        let (history, start) = (fixture.get_history(), RangeStart::Index(u64::MAX));
+        let query = RangeQuery { core: CORE, start, end_slot: Slot::MAX, max_count: 0 };
+        let (answer, end) =
+            (history.answer_range(&query).unwrap(), fixture.trees.get_end_range(CORE));
+        let read_event = |index: u64| history.read_range(index..index + 1).unwrap();
+        for index in 0..history.get_event_count() {
+            let links = end.iterate_link_indices(index).filter(|&link| link > index);
+            let links = Vec::from_iter(links.map(read_event));
+            let proof = answer.prove_linked_event(&read_event(index), &links);
+            assert_eq!(proof.unwrap(), history.prove_event(index).unwrap());
+        }
+    }
+}
