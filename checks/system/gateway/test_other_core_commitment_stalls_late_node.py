@@ -28,7 +28,7 @@ def test_other_core_commitment_stalls_late_node(cluster):
     (cluster.directory / "archive").mkdir()
     cluster.spawn_process([BINARY, *archive], cluster.directory / "archive.log")
     strict_options = ["--strict-from", 1, "--l1-rpc-url", f"http://127.0.0.1:{PROXY_PORT}"]
-    cluster.start_gateway(READER_PORT, *strict_options, "--archive", "archive")
+    cluster.start_gateway(READER_PORT, *strict_options, "--strict-cores", 0, "--archive", "archive")
     cluster.start_gateway(WRITER_PORT, "--key", "builder-0.key", "--core", NAMED_CORE)
 
     # Anyone can compute the commitment of any certified package from the ledger.

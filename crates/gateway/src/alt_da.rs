@@ -17,7 +17,8 @@ use hyper::{
 use crate::{
     Failure, Gateway,
     commitment::Commitment,
-    reader::{StrictTime, fetch_proof, parse_commitment},
+    reader::{fetch_proof, parse_commitment},
+    strict::Inclusion,
 };
 
 const INCLUSION_PARAMETER: &str = "l1_inclusion_block_number";
@@ -77,8 +78,9 @@ impl Gateway {
 
     async fn get_range(&self, request: &Parts, text: &str) -> Result<Response, Failure> {
         let bytes = decode_commitment(text)?;
-        let strict_time = self.fetch_strict_time(request.uri.query().unwrap_or_default()).await?;
-        let commitment = parse_commitment(&self.client, &bytes, strict_time)?;
+        let inclusion = self.fetch_inclusion(request.uri.query().unwrap_or_default());
+        let inclusion = self.run_with_timeout(inclusion).await?;
+        let commitment = parse_commitment(&self.client, &bytes, inclusion.as_ref())?;
         let input_len = commitment.get_input_len();
         let Ok(range) = parse_range(&request.headers, input_len) else {
             let message = format_args!("the range starts beyond the input's {input_len} bytes");
@@ -87,7 +89,8 @@ impl Gateway {
             set_content_range(&mut response, "*", input_len);
             return Ok(response);
         };
-        let input = self.get_input(commitment, range.clone().unwrap_or(0..input_len), strict_time);
+        let input =
+            self.get_input(commitment, range.clone().unwrap_or(0..input_len), inclusion.as_ref());
         let mut response = build_binary_response(Bytes::from_owner(input.await?));
         response.headers_mut().insert(ACCEPT_RANGES, HeaderValue::from_static("bytes"));
         if let Some(Range { start, end }) = range {
@@ -98,8 +101,8 @@ impl Gateway {
     }
 
     /// A get without its L1 block could return what the chain's other nodes have dropped.
-    async fn fetch_strict_time(&self, query: &str) -> Result<StrictTime, Failure> {
-        if self.strict_start.is_none() {
+    async fn fetch_inclusion(&self, query: &str) -> Result<Option<Inclusion>, Failure> {
+        if self.strict_rules.start.is_none() {
             return Ok(None);
         }
         let parse_number =
@@ -117,7 +120,7 @@ impl Gateway {
             )
         })?;
         let message = format!("the node of --l1-rpc-url has no block {number} yet");
-        Ok(self.select_strict_time(time.ok_or_else(|| Failure::from_outage(message))?))
+        Ok(self.strict_rules.select_inclusion(time.ok_or_else(|| Failure::from_outage(message))?))
     }
 
     pub(crate) async fn handle_proof(&self, text: &str) -> Response {

@@ -3,18 +3,22 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use coreguard_client::PackageBuilder;
-use coreguard_protocol::{CoreIndex, Parameters, Public, Roster};
+use coreguard_protocol::{CoreBudget, CoreIndex, Parameters, Public, Roster};
 use coreguard_refine::BuilderAuthorizer;
 use parking_lot::Mutex;
 
 /// A package, its report and the padding of its last segment have less than this beside the input.
 const MAX_OVERHEAD_LEN: usize = 16 << 10;
 
+/// The work package and the report of an input are together shorter than this. A core's budget counts
+/// both R times: the report in its charge, and the package in each row of a transposed bundle.
+pub const MAX_METADATA_LEN: usize = 1_200;
+
 /// What the authorized cores admit from the builder.
 pub struct Limits {
     /// The time between two packages. Sending a ninth less than the cores admit avoids refusals.
     pub interval: Duration,
-    /// An input that certainly fits a package on each core.
+    /// An input that certainly fits a package on each core. Nitro reports 0 as an error.
     pub max_input_len: usize,
 }
 
@@ -46,19 +50,18 @@ impl Cores {
 
     pub fn get_limits(&self, parameters: &Parameters, roster: &Roster) -> Limits {
         let (mut package_count, mut max_input_len) = (0, PackageBuilder::max_file_len());
+        let budget = CoreBudget::new(parameters, roster);
+        let budget_len = (budget.bytes_per_slot as usize)
+            .saturating_sub(budget.get_charged_len(0, MAX_METADATA_LEN));
         for &core in self.list_all().difference(&self.list_unauthorized(roster)) {
             let quota =
                 roster.get_quota(core, BuilderAuthorizer { core, builder: self.builder }.hash());
             let quota_count = quota.packages_per_slot.map_or(u32::MAX, u32::from);
             package_count += quota_count.min(roster.get_packages_per_slot());
-            for len in [quota.bytes_per_slot.map(u32::from), roster.get_bytes_per_slot()]
-                .into_iter()
-                .flatten()
-            {
-                // An input counts twice: in the bundle, and as exports.
-                let input_len = (len as usize).saturating_sub(MAX_OVERHEAD_LEN) / 2;
-                max_input_len = max_input_len.min(input_len.max(1));
-            }
+            let quota_len = quota.bytes_per_slot.map_or(u32::MAX, u32::from) as usize;
+            // An input counts twice: in the bundle, and as exports.
+            let input_len = quota_len.min(budget_len).saturating_sub(MAX_OVERHEAD_LEN) / 2;
+            max_input_len = max_input_len.min(input_len);
         }
         // Without an authorized core, puts fail at once.
         let interval = (parameters.slot_duration() * 9).checked_div(8 * package_count);

@@ -7,6 +7,7 @@
 //! | `batcher` | Joins waiting puts into packages |
 //! | `publisher`, `cores`, `queue` | Submits one package and waits for its certification |
 //! | `reader`, `content_reader` | The verdict on a commitment, and its input |
+//! | `strict` | A chain's settings of the strict rules |
 
 mod alt_da;
 mod batcher;
@@ -22,8 +23,10 @@ mod queue;
 mod reader;
 mod readiness;
 mod server;
+mod strict;
 
 use std::{
+    collections::BTreeSet,
     ops::Range,
     sync::{
         Arc,
@@ -35,8 +38,10 @@ use std::{
 use bytes::Bytes;
 use coreguard_client::{Client, PackageBuilder};
 use coreguard_evm::Chain;
+use coreguard_protocol::{CoreIndex, Public};
 use coreguard_rpc::http::{Request, Response, build_metrics_response, build_text_response};
 use coreguard_rpc::wait_for_eviction;
+use coreguard_runtime::{Clock, SystemClock};
 use http_body_util::BodyExt;
 use hyper::{
     Method, StatusCode,
@@ -46,15 +51,18 @@ use hyper::{
 use prometheus_client::registry::Registry;
 use tokio::time::timeout;
 
-pub use self::server::{GatewayConfig, serve_gateway};
 use self::{
     batcher::Batcher,
     commitment::Commitment,
     failure::Failure,
     operation::{Operation, Permit},
     publisher::Publisher,
-    reader::StrictTime,
     readiness::Readiness,
+    strict::{Inclusion, StrictRules},
+};
+pub use self::{
+    server::{GatewayConfig, serve_gateway},
+    strict::StrictCores,
 };
 
 /// A response body that counts towards `--max-gets` until it is sent.
@@ -78,8 +86,9 @@ struct Gateway {
     timeout: Duration,
     puts: Operation,
     gets: Operation,
-    /// The L1 time from which the strict rules apply.
-    strict_start: Option<Duration>,
+    strict_rules: StrictRules,
+    /// The public key of `--key`, and `--core`.
+    writer: Option<(Public, BTreeSet<CoreIndex>)>,
     l1_chain: Option<Chain>,
 }
 
@@ -132,35 +141,45 @@ impl Gateway {
         })
     }
 
+    async fn acquire_put_permit(&self, input_len: usize) -> Result<Permit, Failure> {
+        match self.puts.acquire_permit(input_len) {
+            Ok(permit) => Ok(permit),
+            // Submissions keep their permits during an outage, which must not look like load.
+            Err(failure) => self.readiness.check_quorum().await.and(Err(failure)),
+        }
+    }
+
     /// Returns a body of up to `max_len` bytes, which counts towards `--max-puts`.
     async fn receive_body(
         &self,
         body: Incoming,
         max_len: usize,
     ) -> Result<(Bytes, Permit), Failure> {
-        let mut permit = match self
-            .puts
-            .acquire_permit(body.size_hint().upper().map_or(max_len, |len| len as usize))
-        {
-            Ok(permit) => permit,
-            // Submissions keep their permits during an outage, which must not look like load.
-            Err(failure) => return self.readiness.check_quorum().await.and(Err(failure)),
-        };
+        let len = body.size_hint().upper().map_or(max_len, |len| len as usize);
+        let mut permit = self.acquire_put_permit(len).await?;
         let received_len = AtomicUsize::new(0);
         let contents = tokio::select! {
             biased;
-            contents = timeout(self.timeout, collect_frames(body, max_len, &received_len)) => contents,
+            contents = self.collect_body(body, max_len, &received_len) => contents?,
             () = wait_for_eviction(&received_len, || self.puts.get_refusal_count()) => {
                 let message = "the body is too slow, and other puts are refused for --max-puts";
                 return Err(Failure::new(StatusCode::REQUEST_TIMEOUT, message));
             }
         };
-        let contents = contents.map_err(|_| {
-            let message = format!("the body did not arrive within {:?}", self.timeout);
-            Failure::new(StatusCode::REQUEST_TIMEOUT, message)
-        })??;
         permit.shrink_to(contents.len());
         Ok((contents, permit))
+    }
+
+    async fn collect_body(
+        &self,
+        body: Incoming,
+        max_len: usize,
+        received_len: &AtomicUsize,
+    ) -> Result<Bytes, Failure> {
+        timeout(self.timeout, collect_frames(body, max_len, received_len)).await.map_err(|_| {
+            let message = format!("the body did not arrive within {:?}", self.timeout);
+            Failure::new(StatusCode::REQUEST_TIMEOUT, message)
+        })?
     }
 
     /// Returns the encoded commitment.
@@ -174,6 +193,9 @@ impl Gateway {
             return Err(Failure::from_bad_request("the input is empty"));
         }
         check_len(input.len(), PackageBuilder::max_file_len())?;
+        if let Some((builder, cores)) = &self.writer {
+            self.strict_rules.check_writer(SystemClock.now(), *builder, cores)?;
+        }
         let commitment = batcher.publish_input(input, permit).await?;
         self.puts.metrics.input_bytes.inc_by(commitment.input_len.into());
         Ok(Commitment::Certified(commitment).to_bytes(self.client.network()))
@@ -183,10 +205,10 @@ impl Gateway {
         &self,
         commitment: Commitment,
         range: Range<usize>,
-        strict_time: StrictTime,
+        inclusion: Option<&Inclusion>,
     ) -> Result<PermittedBody, Failure> {
         let permit = self.gets.acquire_permit(commitment.get_input_len())?;
-        let fetch = reader::fetch_input(&self.client, commitment, range, strict_time);
+        let fetch = reader::fetch_input(&self.client, commitment, range, inclusion);
         let input = self.run_with_timeout(fetch).await?;
         self.gets.metrics.input_bytes.inc_by(input.len() as u64);
         Ok(PermittedBody { bytes: input, permit })
@@ -199,10 +221,6 @@ impl Gateway {
         let result = timeout(self.timeout, fetch).await;
         result
             .map_err(|_| Failure::from_outage(format_args!("no data within {:?}", self.timeout)))?
-    }
-
-    fn select_strict_time(&self, inclusion_time: Duration) -> StrictTime {
-        self.strict_start.filter(|&start| inclusion_time >= start).and(Some(inclusion_time))
     }
 }
 

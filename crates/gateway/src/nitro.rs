@@ -1,19 +1,25 @@
 //! The JSON-RPC methods of Arbitrum Nitro's `daprovider/daclient`.
 
-use std::time::{Duration, Instant};
+use std::{
+    sync::atomic::AtomicUsize,
+    time::{Duration, Instant},
+};
 
 use base64::{Engine, prelude::BASE64_STANDARD};
 use bytes::Bytes;
 use coreguard_client::PackageBuilder;
 use coreguard_evm::hash_keccak;
 use coreguard_rpc::http::{Response, build_response};
-use coreguard_runtime::{Pool, run_blocking};
-use hyper::{StatusCode, body::Incoming};
+use coreguard_runtime::{Clock, Pool, SystemClock, run_blocking};
+use hyper::{
+    StatusCode,
+    body::{Body, Incoming},
+};
 use serde_json::{Map, Value, json};
 
 use crate::{
     Failure, Gateway, PermittedBody, commitment::PREFIX, failure::INVALID_STATUS,
-    operation::Permit, reader::parse_commitment,
+    operation::Permit, reader::parse_commitment, strict::Inclusion,
 };
 
 /// Five big-endian integers precede the certificate in a sequencer message.
@@ -22,6 +28,9 @@ const HEADER_LEN: usize = 40;
 const PREIMAGE_TYPE: &str = "3";
 /// What a request may have besides its hexadecimal message.
 const MAX_ENVELOPE_LEN: usize = 4_096;
+/// A body of up to this length is read without a permit, so that no recovery waits for puts. It has
+/// room for an L1 transaction of 128 KiB, and is less than what hyper buffers for a request's headers.
+const MAX_SHORT_BODY_LEN: usize = (256 << 10) + MAX_ENVELOPE_LEN;
 /// Every reply repeats the ID, also one that counts towards no limit.
 const MAX_ID_LEN: usize = 256;
 
@@ -52,8 +61,13 @@ enum Call {
     GetSupportedHeaderBytes,
     GetMaxMessageSize,
     Store(Bytes),
-    /// It has the sequencer message.
-    Recover(Bytes, Fields),
+    Recover {
+        /// The sequencer message.
+        message: Bytes,
+        /// Whether the batch is not on the L1 yet. The poster's check of a new batch has no block hash.
+        is_pending: bool,
+        fields: Fields,
+    },
 }
 
 /// Returns the request's ID, and its call.
@@ -75,7 +89,9 @@ fn parse_call(request: &Value) -> Result<Call, RpcError> {
         })
     };
     let parse_recovery = |has_payload, has_preimages| {
-        Ok(Call::Recover(decode_parameter(2)?, Fields { has_payload, has_preimages }))
+        let is_pending = decode_parameter(1).is_ok_and(|block_hash| block_hash == [0; 32][..]);
+        let fields = Fields { has_payload, has_preimages };
+        Ok(Call::Recover { message: decode_parameter(2)?, is_pending, fields })
     };
     let method = request["method"].as_str();
     match method.ok_or((INVALID_REQUEST, "the body must be one call with a method".into()))? {
@@ -118,8 +134,7 @@ fn convert_store_failure(failure: Failure) -> RpcError {
 impl Gateway {
     pub(crate) async fn handle_nitro(&self, body: Incoming) -> Response {
         let start_time = Instant::now();
-        let max_len = 2 * PackageBuilder::max_file_len() + MAX_ENVELOPE_LEN;
-        let (id, result) = match self.receive_body(body, max_len).await {
+        let (id, result) = match self.receive_call(body).await {
             Ok((body, permit)) => {
                 let (id, call) = run_blocking(Pool::Short, move || parse_request(&body)).await;
                 (id, async { self.run_call(call?, permit, start_time).await }.await)
@@ -142,10 +157,22 @@ impl Gateway {
         build_response(StatusCode::OK, "application/json", body)
     }
 
+    /// Returns the body, with a permit of `--max-puts` unless it is short.
+    async fn receive_call(&self, body: Incoming) -> Result<(Bytes, Option<Permit>), Failure> {
+        if body.size_hint().upper().is_some_and(|len| len <= MAX_SHORT_BODY_LEN as u64) {
+            return Ok((
+                self.collect_body(body, MAX_SHORT_BODY_LEN, &AtomicUsize::new(0)).await?,
+                None,
+            ));
+        }
+        let max_len = 2 * PackageBuilder::max_file_len() + MAX_ENVELOPE_LEN;
+        self.receive_body(body, max_len).await.map(|(body, permit)| (body, Some(permit)))
+    }
+
     async fn run_call(
         &self,
         call: Call,
-        permit: Permit,
+        permit: Option<Permit>,
         start_time: Instant,
     ) -> Result<RpcResult, RpcError> {
         match call {
@@ -158,15 +185,22 @@ impl Gateway {
                 Ok((json!({"maxSize": batcher.publisher.fetch_limits().await.max_input_len}), None))
             }
             Call::Store(message) => {
-                let result =
-                    async { self.put_input(self.get_batcher()?, message, permit).await }.await;
+                let store = async {
+                    let batcher = self.get_batcher()?;
+                    let permit = match permit {
+                        Some(permit) => permit,
+                        None => self.acquire_put_permit(message.len()).await?,
+                    };
+                    self.put_input(batcher, message, permit).await
+                };
+                let result = store.await;
                 self.puts.record_result(start_time, &result);
                 let certificate = hex::encode(result.map_err(convert_store_failure)?);
                 Ok((json!({"serialized-da-cert": format!("0x{certificate}")}), None))
             }
-            Call::Recover(message, fields) => {
+            Call::Recover { message, is_pending, fields } => {
                 drop(permit);
-                let result = self.recover_batch(message, fields).await;
+                let result = self.recover_batch(message, is_pending, fields).await;
                 self.gets.record_result(start_time, &result);
                 result.map_err(|failure| {
                     convert_failure(failure, &[(INVALID_STATUS, INVALID_CERTIFICATE)])
@@ -175,17 +209,31 @@ impl Gateway {
         }
     }
 
-    async fn recover_batch(&self, message: Bytes, fields: Fields) -> Result<RpcResult, Failure> {
+    /// `max_timestamp` is the time of inclusion and a fixed margin. For a pending batch it is that of an
+    /// earlier L1 block, or `u64::MAX` if the poster uses no bound.
+    fn select_inclusion(&self, max_timestamp: u64, is_pending: bool) -> Option<Inclusion> {
+        let time = match (max_timestamp, is_pending) {
+            (u64::MAX, true) => SystemClock.now(),
+            _ => Duration::from_secs(max_timestamp),
+        };
+        Some(Inclusion { is_pending, ..self.strict_rules.select_inclusion(time)? })
+    }
+
+    async fn recover_batch(
+        &self,
+        message: Bytes,
+        is_pending: bool,
+        fields: Fields,
+    ) -> Result<RpcResult, Failure> {
         if message.len() <= HEADER_LEN {
             return Err(Failure::from_bad_request("the sequencer message has no certificate"));
         }
-        // The header's second integer, `MaxTimestamp`, is the time of inclusion and a fixed margin.
-        let max_time = Duration::from_secs(u64::from_be_bytes(message.as_chunks().0[1]));
-        let (certificate, strict_time) =
-            (message.slice(HEADER_LEN..), self.select_strict_time(max_time));
-        let commitment = parse_commitment(&self.client, &certificate, strict_time)?;
+        let max_timestamp = u64::from_be_bytes(message.as_chunks().0[1]);
+        let (certificate, inclusion) =
+            (message.slice(HEADER_LEN..), self.select_inclusion(max_timestamp, is_pending));
+        let commitment = parse_commitment(&self.client, &certificate, inclusion.as_ref())?;
         let PermittedBody { bytes: payload, permit } =
-            self.get_input(commitment, 0..commitment.get_input_len(), strict_time).await?;
+            self.get_input(commitment, 0..commitment.get_input_len(), inclusion.as_ref()).await?;
         let encode_result = move || {
             let (payload, mut result) = (BASE64_STANDARD.encode(payload), Map::new());
             if fields.has_preimages {

@@ -19,6 +19,7 @@ use crate::{
     Failure,
     commitment::{CertifiedCommitment, Commitment, ParseError},
     content_reader,
+    strict::Inclusion,
 };
 
 /// The validator that answers may be behind the one that has answered the put.
@@ -28,10 +29,6 @@ const HEAD_TIMEOUT: Duration = Duration::from_secs(5);
 const INCLUSION_MARGIN: Duration = Duration::from_secs(60);
 /// The rest of [`INCLUSION_MARGIN`] covers the difference between the system clock and the L1's time.
 const MAX_NETWORK_TIME_OFFSET: Duration = Duration::from_secs(INCLUSION_MARGIN.as_secs() / 2);
-
-/// The time since the Unix epoch at which the L1 included a commitment, if the strict rules apply
-/// to it. They leave a batcher no commitment that stalls its chain.
-pub type StrictTime = Option<Duration>;
 
 /// Fails if the strict rules could reject a package that is certified at `network_time`, and whose
 /// commitment the L1 includes at `system_time`.
@@ -51,13 +48,16 @@ pub fn check_network_time(network_time: Duration, system_time: Duration) -> Resu
 pub fn parse_commitment(
     client: &Client,
     bytes: &[u8],
-    strict_time: StrictTime,
+    inclusion: Option<&Inclusion>,
 ) -> Result<Commitment, Failure> {
-    match (Commitment::from_bytes(bytes, client.network()), strict_time) {
+    match (Commitment::from_bytes(bytes, client.network()), inclusion) {
         (Ok(Commitment::Content(_)), Some(_)) => Err(Failure::from_invalid_commitment(
             "the commitment has version 0, but was included after --strict-from",
         )),
-        (Ok(commitment), _) => Ok(commitment),
+        (Ok(commitment @ Commitment::Certified(fields)), Some(inclusion)) => {
+            inclusion.check_core(fields.core).map(|()| commitment)
+        }
+        (Ok(commitment), None) => Ok(commitment),
         (Err(ParseError::Unsupported(message)), None) => Err(Failure::from_bad_request(message)),
         (Err(ParseError::Unsupported(message) | ParseError::Invalid(message)), _) => {
             Err(Failure::from_invalid_commitment(message))
@@ -70,7 +70,7 @@ pub async fn fetch_input(
     client: &Client,
     commitment: Commitment,
     range: Range<usize>,
-    strict_time: StrictTime,
+    inclusion: Option<&Inclusion>,
 ) -> Result<Bytes, Failure> {
     let commitment = match commitment {
         Commitment::Certified(commitment) => commitment,
@@ -82,7 +82,7 @@ pub async fn fetch_input(
         }
     };
     let (reader, unconfirmed) = select_reader(client).await?;
-    let input = fetch_certified_input(&reader, commitment, range, strict_time).await;
+    let input = fetch_certified_input(&reader, commitment, range, inclusion).await;
     input.map_err(|failure| unconfirmed.unwrap_or(failure))
 }
 
@@ -108,9 +108,9 @@ async fn fetch_certified_input(
     client: &Client,
     commitment: CertifiedCommitment,
     range: Range<usize>,
-    strict_time: StrictTime,
+    inclusion: Option<&Inclusion>,
 ) -> Result<Bytes, Failure> {
-    let entry = find_entry(client, commitment, strict_time).await?;
+    let entry = find_entry(client, commitment, inclusion).await?;
     let convert_error = |error| match is_expired(client, entry) {
         true if client.has_archive() => describe_archive_error(error),
         true => describe_expiry(),
@@ -118,6 +118,7 @@ async fn fetch_certified_input(
     };
     let guarantee = fetch_guarantee(client, commitment.event_index, entry).await;
     let guarantee = guarantee.map_err(convert_error)?;
+    inclusion.map_or(Ok(()), |inclusion| inclusion.check_builder(&guarantee))?;
     let (offset, export_count) = (commitment.offset as usize, guarantee.export_count());
     if offset + commitment.input_len as usize > usize::from(export_count) * SEGMENT_LEN {
         return Err(Failure::from_invalid_commitment(format_args!(
@@ -152,12 +153,12 @@ async fn fetch_guarantee(
 async fn find_entry(
     client: &Client,
     commitment: CertifiedCommitment,
-    strict_time: StrictTime,
+    inclusion: Option<&Inclusion>,
 ) -> Result<Entry, Failure> {
     let CertifiedCommitment { core, event_index, .. } = commitment;
     let (indices, mut awaited_count) = (event_index..event_index.saturating_add(1), 0);
     let judge =
-        |events: &CoreEvents| judge_events(client.parameters(), commitment, events, strict_time);
+        |events: &CoreEvents| judge_events(client.parameters(), commitment, events, inclusion);
     loop {
         let events = client.fetch_stored_events(core, indices.clone()).await;
         let events = events.map_err(Failure::from_outage)?;
@@ -205,10 +206,10 @@ fn judge_events(
     parameters: &Parameters,
     commitment: CertifiedCommitment,
     CoreEvents { header, range, .. }: &CoreEvents,
-    strict_time: StrictTime,
+    inclusion: Option<&Inclusion>,
 ) -> Result<Verdict, Failure> {
-    let check_time = |min_time_ms| match strict_time {
-        Some(time)
+    let check_time = |min_time_ms| match inclusion {
+        Some(&Inclusion { time, is_pending: false, .. })
             if Duration::from_millis(min_time_ms) > time.saturating_add(INCLUSION_MARGIN) =>
         {
             Err(Failure::from_invalid_commitment(
@@ -217,8 +218,8 @@ fn judge_events(
         }
         _ => Ok(()),
     };
-    let check_age = |max_anchor_slot: Slot| match strict_time {
-        Some(time)
+    let check_age = |max_anchor_slot: Slot| match inclusion {
+        Some(&Inclusion { time, .. })
             if parameters.get_slot(time).saturating_sub(max_anchor_slot)
                 > parameters.retention_slots / 2 =>
         {
@@ -290,8 +291,9 @@ mod tests {
         let segments_root = [u8::from(event_index == 5); 32].into();
         let commitment =
             CertifiedCommitment { core: 0, event_index, segments_root, offset: 0, input_len: 1 };
-        let strict_time = strict_slot.map(|slot| parameters.get_slot_start(slot));
-        let result = judge_events(&parameters, commitment, &events, strict_time);
+        let inclusion = strict_slot
+            .map(|slot| Inclusion { time: parameters.get_slot_start(slot), ..Default::default() });
+        let result = judge_events(&parameters, commitment, &events, inclusion.as_ref());
         match result.map_err(|failure| failure.status.as_u16())? {
             Verdict::Expired(_) | Verdict::Deleted => Err(404),
             verdict => Ok(verdict == Verdict::Retained(entry)),

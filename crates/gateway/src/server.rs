@@ -9,7 +9,7 @@ use coreguard_rpc::http::serve_requests;
 use coreguard_runtime::SystemClock;
 use tokio::net::TcpListener;
 
-use crate::{Batcher, Gateway, Operation, Publisher, Readiness};
+use crate::{Batcher, Gateway, Operation, Publisher, Readiness, StrictCores, StrictRules};
 
 /// A put waits for about three blocks, so 1,000 per second need some thousands.
 const DEFAULT_MAX_PUTS: usize = 8_192;
@@ -29,6 +29,8 @@ pub struct GatewayConfig {
     pub timeout: Duration,
     /// The L1 time, since the Unix epoch, from which the strict rules of `docs/gateway.md` apply.
     pub strict_start: Option<Duration>,
+    /// The packages that those rules admit. Their start times must differ.
+    pub strict_cores: Vec<StrictCores>,
     /// Whether a put succeeds although nodes with the strict rules could skip its commitment.
     pub skips_time_check: bool,
     /// The L1 that gives the time of a get's inclusion block.
@@ -48,10 +50,12 @@ pub async fn serve_gateway(
         max_gets,
         timeout,
         strict_start,
+        strict_cores,
         skips_time_check,
         l1_chain,
     } = config;
     let readiness = Arc::new(Readiness::new(client.clone()));
+    let writer = key.as_ref().map(|key| (key.public(), cores.clone()));
     let publisher = key.map(|key| {
         let publisher = Publisher::new(client.clone(), key, cores, timeout);
         // The chain's nodes may have the strict rules although this gateway has no `strict_start`.
@@ -69,7 +73,8 @@ pub async fn serve_gateway(
         timeout,
         puts: Operation::new("put", max_puts, max_large_puts),
         gets: Operation::new("get", max_gets, max_gets),
-        strict_start,
+        strict_rules: StrictRules { start: strict_start, cores: strict_cores },
+        writer,
         l1_chain,
     });
     let keep_connections_warm = async {

@@ -1,12 +1,21 @@
 //! The HTTP server of the gateway and of the authority's metrics.
 
-use std::{convert::Infallible, fmt::Display, io, sync::Arc, time::Duration};
+use std::{
+    convert::Infallible,
+    fmt::Display,
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use bytes::Bytes;
 use http_body_util::Full;
 use hyper::{
     StatusCode,
-    body::Incoming,
+    body::{Body, Incoming},
     header::{CONTENT_TYPE, HeaderValue, X_CONTENT_TYPE_OPTIONS},
     server::conn::http1,
     service::service_fn,
@@ -20,7 +29,7 @@ use tokio::{
     time::sleep,
 };
 
-use crate::limits::discard_input;
+use crate::{limits::discard_input, long_paths::PathLimiter};
 
 /// A request whose body is still arriving.
 pub type Request = hyper::Request<Incoming>;
@@ -34,7 +43,7 @@ const SEND_TIMEOUT_MS: u32 = 30_000;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// Answers each request with `handle`, whose future is dropped if the client disconnects. Up to
-/// `max_waiting_count` of those futures take long.
+/// `max_waiting_count` of those futures take long. A path above 65,000 bytes arrives shortened.
 pub async fn serve_requests<F: Future<Output = Response> + Send + 'static>(
     listener: TcpListener,
     max_waiting_count: usize,
@@ -52,14 +61,20 @@ pub async fn serve_requests<F: Future<Output = Response> + Send + 'static>(
             }
         };
         let handle = handle.clone();
-        let service = service_fn(move |request| {
+        let body_len = Arc::new(AtomicU64::new(0));
+        let limiter_body_len = body_len.clone();
+        let service = service_fn(move |request: Request| {
+            // After a chunked body, no path is shortened. A 414 closes the connection, so its retry is.
+            body_len.store(request.body().size_hint().exact().unwrap_or(u64::MAX), Relaxed);
             let response = handle(request);
             async { Ok::<_, Infallible>(response.await) }
         });
         tokio::spawn(async move {
             // With a timer, hyper closes a connection that sends no request header for 30 s.
-            let connection = (http1::Builder::new().timer(TokioTimer::new()))
-                .serve_connection(TokioIo::new(&mut socket), service);
+            let connection = (http1::Builder::new().timer(TokioTimer::new())).serve_connection(
+                TokioIo::new(PathLimiter::new(&mut socket, limiter_body_len)),
+                service,
+            );
             match connection.await {
                 Ok(()) => discard_input(socket).await,
                 Err(error) => tracing::debug!(%error, "an HTTP connection failed"),

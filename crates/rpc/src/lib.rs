@@ -22,6 +22,7 @@ mod follow;
 pub mod http;
 mod jip2;
 mod limits;
+mod long_paths;
 mod methods;
 mod monitor;
 mod origin;

@@ -11,7 +11,7 @@ use std::{
 use anyhow::{Result, ensure};
 use coreguard_client::{Client, Error, SubmitOptions};
 use coreguard_evm::Chain;
-use coreguard_gateway::{GatewayConfig, serve_gateway};
+use coreguard_gateway::{GatewayConfig, StrictCores, serve_gateway};
 use coreguard_protocol::CoreIndex;
 
 use crate::{
@@ -49,9 +49,12 @@ pub struct Args {
     /// This host's link rate, at which sending starts [default: 500, or 10000 on loopback]
     #[arg(long, value_name = "MBIT", value_parser = clap::value_parser!(u32).range(1..))]
     link_mbit: Option<u32>,
-    /// The L1 time from which no commitment can stall a node. All gateways of a chain need the same value
+    /// The L1 time from which the strict rules skip a commitment that would stall a node. All gateways of a chain need the same value
     #[arg(long, value_name = "UNIX_SECONDS")]
     strict_from: Option<u64>,
+    /// The cores, and the builder, that the chain's archive copies. The strict rules skip other packages, from the given L1 time on. All gateways of a chain need the same values
+    #[arg(long, value_name = "CORE,...[:BUILDER][@UNIX_SECONDS]", requires = "strict_from")]
+    strict_cores: Vec<StrictCores>,
     /// No node of the chain has --strict-from, so puts succeed even if the network's time is ahead of this clock
     #[arg(long, requires = "key", conflicts_with = "strict_from")]
     no_strict_nodes: bool,
@@ -76,8 +79,17 @@ async fn run_gateway(args: &Args, client: &Client) -> Result<()> {
     ignore_hangup()?;
     let (cores, core_count) =
         (BTreeSet::from_iter(args.cores.clone()), client.parameters().core_count());
-    if let Some(&core) = cores.last() {
+    let strict_cores = args.strict_cores.iter().flat_map(|value| &value.cores);
+    if let Some(&core) = cores.iter().chain(strict_cores).max() {
         ensure!(core < core_count, Error::UnknownCore { core, core_count });
+    }
+    let start_times = BTreeSet::from_iter(args.strict_cores.iter().map(|value| value.start));
+    ensure!(
+        start_times.len() == args.strict_cores.len(),
+        "two values of --strict-cores have the same time; separate the cores of one by commas"
+    );
+    if args.strict_from.is_some() && args.strict_cores.is_empty() {
+        tracing::warn!("without --strict-cores, a package that no archive has stalls late nodes");
     }
     let config = GatewayConfig {
         key: args.key.as_deref().map(load_seed).transpose()?.map(|seed| seed.derive_signing_key()),
@@ -86,6 +98,7 @@ async fn run_gateway(args: &Args, client: &Client) -> Result<()> {
         max_gets: args.max_gets.get().into(),
         timeout: Duration::from_secs(args.timeout_secs),
         strict_start: args.strict_from.map(Duration::from_secs),
+        strict_cores: args.strict_cores.clone(),
         skips_time_check: args.no_strict_nodes,
         l1_chain: args.l1_rpc_url.as_deref().map(Chain::new).transpose()?,
     };

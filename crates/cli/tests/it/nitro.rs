@@ -200,6 +200,23 @@ fn strict_rules_leave_no_certificate_without_a_verdict() {
         );
     }
     assert_error(recover_payload(&gateway, &future, now + 100), None, "so far");
+    // The poster checks a new batch without a block hash, and with no bound or that of an old block.
+    for time in [u64::MAX, now - 900] {
+        let check_batch = |certificate| {
+            let mut params = create_recovery_params(certificate, time);
+            params[1] = format!("0x{}", "00".repeat(32));
+            call_method(&gateway, "recoverPayload", &params)
+        };
+        assert_eq!(check_batch(&certificate), Ok(json!({"Payload": "YmF0Y2g="})));
+        assert_error(check_batch(&content), Some(INVALID_CERTIFICATE), "version 0");
+    }
+    let other_core = 1 - certificate[field::CORE];
+    let options = format!("{WRITER} --strict-from {strict_from} --strict-cores {other_core}@{now}");
+    let limited = Gateway::start(&workspace, &options);
+    assert!(recover_payload(&limited, &certificate, now - 1).is_ok());
+    let result = recover_payload(&limited, &certificate, now);
+    assert_error(result, Some(INVALID_CERTIFICATE), "--strict-cores");
+    assert_error(store_message(&limited, b"other"), None, "--strict-cores");
     gateway.send_get(&certificate).assert_status(400, "--l1-rpc-url");
 }
 
@@ -261,4 +278,22 @@ fn unread_reply_counts_towards_max_gets() {
     let body = json!({"id": "7".repeat(10_000), "method": "daprovider_getSupportedHeaderBytes"});
     let reply = send_body(&gateway, &body.to_string());
     assert_eq!((&reply["id"], &reply["error"]["code"]), (&Value::Null, &json!(-32_600)));
+}
+
+#[test]
+fn only_a_store_counts_towards_max_puts() {
+    let workspace = Workspace::new();
+    let _devnet = workspace.start_devnet("--slot-ms 1000");
+    let gateway = Gateway::start(&workspace, &format!("{WRITER} --max-puts 1 --timeout-secs 600"));
+    let certificate = publish_batch(&gateway, b"batch");
+    let wait_for_puts = |count| {
+        wait_until(|| get_metric(gateway.address, "coreguard_gateway_put_active") == count);
+    };
+    wait_for_puts(0.0);
+    let _incomplete_put = gateway.start_put(1);
+    wait_for_puts(1.0);
+    let result = recover_payload(&gateway, &certificate, get_unix_secs());
+    assert_eq!(result, Ok(json!({"Payload": "YmF0Y2g="})));
+    // A slow check of the quorum changes the error's text.
+    assert!(store_message(&gateway, b"other").is_err());
 }
