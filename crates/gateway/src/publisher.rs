@@ -357,7 +357,7 @@ fn convert_error(mut error: SubmitError, core: CoreIndex, put_timeout: Duration)
     match (&error, error.get_refusal().map(|refusal| refusal.reason)) {
         (_, Some(Reason::Oversize)) => Failure::new(
             StatusCode::PAYLOAD_TOO_LARGE,
-            "the input's bundle and exports together exceed bytes_per_slot of the rollup's quota",
+            "the input's bundle and exports together exceed bytes_per_slot of the core or the quota",
         ),
         (SubmitError::Rejected(_), _) | (_, Some(Reason::Unauthorized)) => Failure::new(
             StatusCode::INTERNAL_SERVER_ERROR,

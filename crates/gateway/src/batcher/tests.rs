@@ -1,8 +1,8 @@
 //! Puts in the simulation.
 
 use coreguard_network::{get_transfer_time, simulation::Link};
-use coreguard_protocol::{Quota, Roster};
-use coreguard_refine::BuilderAuthorizer;
+use coreguard_protocol::{Quota, Roster, SigningKey, codec::Encode, messages::GuaranteeKey};
+use coreguard_refine::{BuilderAuthorizer, Program};
 use coreguard_runtime::TokioClock;
 use coreguard_simulation::{Cluster, ClusterConfig, get_builder_key, simulate};
 use futures::future::join_all;
@@ -10,8 +10,9 @@ use tokio::time::timeout;
 
 use super::*;
 use crate::{
-    Operation,
+    Inclusion, Operation, StrictCores,
     commitment::{CertifiedCommitment, Commitment},
+    cores::MAX_METADATA_LEN,
     reader::{fetch_input, fetch_proof},
 };
 
@@ -171,6 +172,47 @@ fn shared_packages_stay_within_the_quota() {
         assert_eq!(oversized.as_ref().unwrap_err().status, StatusCode::PAYLOAD_TOO_LARGE);
         let offsets = Vec::from_iter(others.iter().map(|result| result.as_ref().unwrap().offset));
         assert!(offsets.iter().any(|&offset| offset > 0), "{offsets:?}");
+    });
+}
+
+#[test]
+fn input_of_the_announced_length_fits_the_budget_of_the_core() {
+    // The second input is transposed.
+    for bytes_per_slot in [100_000, 4_000_000] {
+        simulate(ClusterConfig { epoch_count: 2, ..ClusterConfig::new(1, 18) }, async |cluster| {
+            let set_budget = |roster: &mut Roster| {
+                roster.set_bytes_per_slot(Some(bytes_per_slot));
+                roster.code_hashes.push(Program::PublishTransposed.code_hash());
+            };
+            let batcher = create_batcher_with_roster(cluster, set_budget).await;
+            let max_len = batcher.publisher.get_limits().max_input_len;
+            assert!(2 * max_len + 50_000 > bytes_per_slot as usize, "{max_len}");
+            let commitment = put_input(&batcher, vec![1; max_len].into()).await.unwrap();
+
+            // With 1,023 validators, nothing else covers an excess of these.
+            let (client, key) =
+                (cluster.create_client(), GuaranteeKey::SegmentsRoot(commitment.segments_root));
+            let guarantee = client.find_guarantee(key).await.unwrap();
+            let package = client.find_package(&guarantee).await.unwrap();
+            let len = guarantee.report().encoded_size() + package.encoded().len();
+            assert!(len < MAX_METADATA_LEN, "{len}");
+        });
+    }
+}
+
+#[test]
+fn package_of_another_builder_is_invalid_under_the_strict_cores() {
+    simulate(ClusterConfig::new(1, 6), async |cluster| {
+        let commitment = put_input(&create_batcher(cluster, 500), "batch".into()).await.unwrap();
+        let (client, other) = (cluster.create_client(), SigningKey::new([7; 32]));
+        for (key, expected) in [(get_builder_key(), Ok("batch".into())), (other, Err(418))] {
+            let (cores, builder) = ([commitment.core].into(), Some(key.public()));
+            let cores = Some(StrictCores { cores, builder, start: Duration::ZERO });
+            let inclusion = Inclusion { time: client.clock().now(), is_pending: false, cores };
+            let result =
+                fetch_input(&client, Commitment::Certified(commitment), 0..5, Some(&inclusion));
+            assert_eq!(result.await.map_err(|failure| failure.status.as_u16()), expected);
+        }
     });
 }
 
