@@ -12,7 +12,7 @@ use std::{
     sync::Arc,
 };
 
-use coreguard_ledger::{Entry, EventKind, FinalBlock};
+use coreguard_ledger::{Entry, EventKind, FinalBlock, StateLimits};
 use coreguard_network::MessageContext;
 use coreguard_node::LedgerProbe;
 use coreguard_protocol::{
@@ -66,6 +66,10 @@ fn decode<T: Decode>(mut message: &[u8]) -> Option<T> {
 impl LedgerProbe for Recorder {
     fn uses_bls_key(&self) -> bool {
         true
+    }
+
+    fn get_state_limits(&self) -> StateLimits {
+        StateLimits::default()
     }
 
     fn observe_block(&self, FinalBlock { block, events, .. }: &FinalBlock) {
