@@ -3,7 +3,7 @@
 use std::fmt;
 
 use coreguard_protocol::{
-    CoreBudget, CoreIndex, Parameters, Public, Quota, Roster, messages::BudgetUse,
+    ChainView, CoreBudget, CoreIndex, Parameters, Public, Quota, Roster, Slot, messages::BudgetUse,
 };
 use coreguard_refine::BuilderAuthorizer;
 use coreguard_request::methods::GetBudgetUse;
@@ -49,6 +49,18 @@ impl Client {
         let quotas = list_quotas(self.parameters(), epoch.roster(), builder);
         Ok(quotas.into_iter().map(|(core, _)| core).collect())
     }
+
+    /// Returns the most bytes of a package that the quota of `builder` on `core` allows in `slot`, or
+    /// `None` if that core does not authorize it. An unknown epoch limits nothing.
+    pub(crate) fn find_max_quota_len(
+        &self,
+        core: CoreIndex,
+        builder: Public,
+        slot: Slot,
+    ) -> Option<usize> {
+        let Some(epoch) = self.schedule.get_epoch_at(slot) else { return Some(usize::MAX) };
+        find_quota(epoch.roster(), core, builder).map(Quota::get_max_len)
+    }
 }
 
 /// Returns the quota of `builder` on each core that accepts it, in the order of the cores.
@@ -58,10 +70,17 @@ pub(crate) fn list_quotas(
     builder: Public,
 ) -> Vec<(CoreIndex, Quota)> {
     (0..parameters.core_count())
-        .map(|core| (core, BuilderAuthorizer { core, builder }.hash()))
-        .filter(|&(core, hash)| roster.iterate_authorizers(core).any(|other| other == hash))
-        .map(|(core, hash)| (core, roster.get_quota(core, hash)))
+        .filter_map(|core| Some((core, find_quota(roster, core, builder)?)))
         .collect()
+}
+
+/// Returns `None` if `core` does not accept `builder`.
+fn find_quota(roster: &Roster, core: CoreIndex, builder: Public) -> Option<Quota> {
+    let hash = BuilderAuthorizer { core, builder }.hash();
+    roster
+        .iterate_authorizers(core)
+        .any(|other| other == hash)
+        .then(|| roster.get_quota(core, hash))
 }
 
 impl fmt::Display for AdmissionStatus {

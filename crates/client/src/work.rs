@@ -9,7 +9,7 @@ use coreguard_protocol::{
     CodeHash, CoreIndex, ImportSpec, Network, NetworkId, Package, PackageError, RootIdentifier,
     SEGMENT_LEN, SigningKey, Slot, WorkPackage, WorkPackageHash, WorkReport,
 };
-use coreguard_refine::{BuilderAuthorizer, Program, is_report_of};
+use coreguard_refine::{BuilderAuthorizer, Program, get_quota_len, is_report_of};
 use jam_types::{Authorizer, ExtrinsicSpec, RefineContext, WorkItem};
 
 /// Blake2b is sequential within a message, so only several extrinsics fill the SIMD lanes.
@@ -223,6 +223,13 @@ impl Work {
 
     pub(crate) fn extrinsics_len(&self) -> usize {
         self.extrinsics.iter().map(Bytes::len).sum()
+    }
+
+    /// Returns the bytes that each package of this work counts against its builder's quota.
+    pub(crate) fn get_quota_len(&self, network: &Network) -> usize {
+        let package = self.complete_package(network.id(), 0, 0, &SigningKey::new([0; 32]));
+        let package = package.expect("PackageBuilder::build checked the limits");
+        get_quota_len(&package, network.parameters().code())
     }
 
     pub(crate) fn export_count(&self) -> u16 {

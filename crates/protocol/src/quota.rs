@@ -31,6 +31,11 @@ pub struct Quota {
 }
 
 impl Quota {
+    /// Returns the most bytes that one package may count against the quota.
+    pub fn get_max_len(self) -> usize {
+        self.bytes_per_slot.map_or(usize::MAX, |len| len.get() as usize)
+    }
+
     /// Returns the entry that applies the quota to `authorizer`, or `None` if it limits nothing.
     pub fn to_entry(self, authorizer: AuthorizerHash) -> Option<AuthorizerHash> {
         let [packages, bytes] = [self.packages_per_slot, self.bytes_per_slot]

@@ -24,4 +24,4 @@ pub use refiner::{ItemInput, ItemOutput, RefineFailure, Refiner, WorkError, can_
 pub use report::{
     ComputedReport, RefinedBundle, ReportError, compute_report, is_report_of, refine_bundle,
 };
-pub use transposition::{Transposition, has_overlapping_shards};
+pub use transposition::{Transposition, get_quota_len, has_overlapping_shards};

@@ -135,6 +135,13 @@ pub(crate) fn run_transposed(input: &ItemInput<'_>) -> Result<Option<[Vec<u8>; 2
     Ok(Some([(file_len as u32).to_le_bytes().to_vec(), exports]))
 }
 
+/// Returns the bytes that count against a builder's quota. Exports that repeat the bundle count once.
+pub fn get_quota_len(package: &Package, code: Code) -> usize {
+    let export_count =
+        if has_overlapping_shards(package, code) { 0 } else { package.export_count() };
+    package.max_bundle_len() + export_count * SEGMENT_LEN
+}
+
 /// Returns whether each shard of `package` will [overlap](Code::measure_overlap), whatever its
 /// extrinsics contain. Validators then store its exports as a part of its bundle.
 pub fn has_overlapping_shards(package: &Package, code: Code) -> bool {

@@ -69,6 +69,19 @@ impl SubmitError {
         matches!(self, Self::Rejected(_) | Self::Expired(_))
     }
 
+    /// Returns whether the guarantors have refused the package for a reason that another core may lack.
+    pub(super) fn is_core_specific(&self) -> bool {
+        use Reason::{Oversize, Unauthorized, UnknownCode};
+        match self {
+            Self::Rejected(refusal) => matches!(refusal.reason, Unauthorized | Oversize),
+            // With `UnknownCode`, the schedule lists the program, but these guarantors lack it.
+            Self::Unknown { cause: Cause::Refused(refusal), .. } => {
+                matches!(refusal.reason, Unauthorized | Oversize | UnknownCode)
+            }
+            _ => false,
+        }
+    }
+
     /// Returns the refusal that caused the error, if one did.
     pub fn get_refusal(&self) -> Option<Refusal> {
         match self {

@@ -42,10 +42,10 @@ impl CoreSelector<'_> {
         cores: &[CoreIndex],
         upload_len: usize,
     ) -> Result<CoreIndex, Error> {
-        let Self { client, builder, home_core, .. } = *self;
+        let Self { client, home_core, .. } = *self;
         let slot = client.get_arrival_slot();
         if client.is_short_upload(upload_len)
-            && let Some(core) = client.find_replacement(builder, home_core, cores, slot)
+            && let Some(core) = client.find_replacement(home_core, cores, slot)
         {
             return Ok(core);
         }
@@ -109,10 +109,7 @@ impl CoreSelector<'_> {
         failed_core: CoreIndex,
         cores: &[CoreIndex],
     ) -> Option<Candidate> {
-        let slot = self.client.get_current_slot();
-        let others = (cores.iter().copied()).filter(|&core| {
-            core != failed_core && self.client.may_authorize(core, self.builder, slot)
-        });
+        let others = cores.iter().copied().filter(|&core| core != failed_core);
         let (probe_start, mut deadline, mut candidates) = (Instant::now(), None, Vec::new());
         let add_candidate = |candidate: Option<Candidate>| {
             if let Some(candidate) = candidate {

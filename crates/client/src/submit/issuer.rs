@@ -42,31 +42,50 @@ impl Issuer<'_> {
         let mut cores = [&[home_core], fallback_cores].concat();
         cores.iter().try_for_each(|&core| client.check_core(core))?;
         let (builder, start_time) = (self.key.public(), Instant::now());
-        let selector = CoreSelector { client, observer, builder, home_core, start_time };
+        let has_fallback = !fallback_cores.is_empty();
+        let quota_len = has_fallback.then(|| self.work.get_quota_len(client.network()));
+        let list_admitting = |cores: &[CoreIndex]| {
+            let slot = client.get_arrival_slot();
+            let may_admit = |&core: &_| client.find_max_quota_len(core, builder, slot) >= quota_len;
+            Vec::from_iter(cores.iter().copied().filter(may_admit))
+        };
         client.monitor_package_cores(&cores);
+        let mut admitting_cores = list_admitting(&cores);
+        let home_core = admitting_cores.first().copied().unwrap_or(home_core);
+        let selector = CoreSelector { client, observer, builder, home_core, start_time };
         let mut active_core =
-            selector.select_first_core(&cores, self.work.extrinsics_len()).await?;
+            selector.select_first_core(&admitting_cores, self.work.extrinsics_len()).await?;
         let (mut submissions, mut used_cores) = (FuturesUnordered::new(), BTreeSet::new());
-        let (has_fallback, mut undecided) = (!fallback_cores.is_empty(), None);
+        let mut undecided = None;
         loop {
             if used_cores.insert(active_core) {
                 submissions.push(async move {
                     (active_core, self.submit_on_core(active_core, has_fallback).await)
                 });
             }
+            let has_other_core = admitting_cores.iter().any(|&core| core != active_core);
             tokio::select! {
                 biased;
                 Some((core, result)) = submissions.next() => {
-                    match result {
+                    let error = match result {
                         Ok(_) | Err(SubmitError::ReportMismatch(_)) => return result,
-                        Err(error) if submissions.is_empty() => return Err(undecided.unwrap_or(error)),
-                        Err(error) if error.is_final() => {}
-                        Err(error) => undecided = Some(error),
-                    }
+                        Err(error) => error,
+                    };
                     cores.retain(|&other| other != core);
+                    admitting_cores = list_admitting(&cores);
                     observer.set_phase(core, Phase::Refused);
+                    if submissions.is_empty() {
+                        let Some(&next_core) = admitting_cores.first().filter(|_| error.is_core_specific()) else {
+                            return Err(undecided.unwrap_or(error));
+                        };
+                        active_core = next_core;
+                        observer.set_active_core(next_core);
+                    }
+                    if !error.is_final() {
+                        undecided = Some(error);
+                    }
                 }
-                core = selector.wait_for_replacement(active_core, &cores), if cores != [active_core] => {
+                core = selector.wait_for_replacement(active_core, &admitting_cores), if has_other_core => {
                     active_core = core;
                     observer.set_active_core(core);
                 }

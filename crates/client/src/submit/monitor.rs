@@ -4,8 +4,7 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use coreguard_protocol::{ChainView, CoreIndex, Public, Slot};
-use coreguard_refine::BuilderAuthorizer;
+use coreguard_protocol::{ChainView, CoreIndex, Slot};
 use coreguard_runtime::Clock;
 use parking_lot::Mutex;
 use tokio::{
@@ -131,11 +130,10 @@ impl Client {
         matches!(state, Some(GroupState::Signing { is_clock_agreed: true, .. }))
     }
 
-    /// If the group of `core` is blocked in `slot`, returns the first of `cores` that authorizes `builder`
-    /// and has answered since. The same failure may have hit those that have not.
+    /// If the group of `core` is blocked in `slot`, returns the first of `cores` that has answered
+    /// since. The same failure may have hit those that have not.
     pub(super) fn find_replacement(
         &self,
-        builder: Public,
         core: CoreIndex,
         cores: &[CoreIndex],
         slot: Slot,
@@ -148,7 +146,6 @@ impl Client {
         cores.iter().copied().find(|&other| {
             let state = self.get_group_state(other, slot);
             matches!(state, Some(GroupState::Signing { probe_time, .. }) if probe_time >= first_probe_time)
-                && self.may_authorize(other, builder, slot)
         })
     }
 
@@ -165,14 +162,6 @@ impl Client {
             matches!(*state, GroupState::Signing { probe_time, first_prompt_time: Some(first_time), .. }
                 if (first_time..=probe_time).contains(&time))
         })
-    }
-
-    /// Returns false if the schedule shows that `core` would refuse `builder` in `slot`.
-    pub(super) fn may_authorize(&self, core: CoreIndex, builder: Public, slot: Slot) -> bool {
-        let hash = BuilderAuthorizer { core, builder }.hash();
-        let epoch = self.schedule.get_epoch_at(slot);
-        epoch
-            .is_none_or(|epoch| epoch.roster().iterate_authorizers(core).any(|other| other == hash))
     }
 
     /// Returns a future that ends when the next probe does.

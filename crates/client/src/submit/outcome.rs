@@ -8,7 +8,7 @@ use std::time::Duration;
 use coreguard_protocol::{
     Package, Reason, Refusal, Slot, VerifiedGuarantee, VerifiedReceipt, messages::GuaranteeKey,
 };
-use coreguard_refine::BuilderAuthorizer;
+use coreguard_refine::{BuilderAuthorizer, get_quota_len};
 use coreguard_runtime::Clock;
 use tokio::time::sleep;
 
@@ -110,11 +110,14 @@ impl Client {
         let window = parameters.get_signing_window(package.anchor_slot());
         let [first, last] =
             [window.start, window.end - 1].map(|slot| parameters.get_epoch_index(slot));
-        let mut result = Ok(());
+        let (mut result, quota_len) = (Ok(()), get_quota_len(&package, parameters.code()));
         for index in first..=last {
             // A record that is not known yet may authorize the package.
             let Ok(epoch) = self.fetch_epoch(index).await else { return Ok(()) };
-            result = authorizer.check_roster(epoch.roster(), contents);
+            let max_len =
+                epoch.roster().get_quota(authorizer.core, authorizer.hash()).get_max_len();
+            result = (authorizer.check_roster(epoch.roster(), contents))
+                .and((quota_len <= max_len).then_some(()).ok_or(Reason::Oversize));
             if result.is_ok() {
                 break;
             }

@@ -2,6 +2,7 @@
 
 #![allow(clippy::unwrap_used, reason = "a panic fails the test")]
 
+mod admission;
 mod cadence;
 mod slow_uplink;
 

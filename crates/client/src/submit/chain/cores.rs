@@ -13,7 +13,7 @@ use crate::{
     },
 };
 
-/// The cores that authorize one builder.
+/// The cores of one chain, of which there is at least one.
 #[derive(Clone)]
 pub(super) struct Cores {
     client: Client,
@@ -23,10 +23,26 @@ pub(super) struct Cores {
     start_time: Instant,
 }
 
+/// What a block needs of its core.
+#[derive(Default)]
+pub(super) struct Demand {
+    /// The bytes that it counts against a quota.
+    pub quota_len: usize,
+    /// The cores that have refused it for a reason of their own, such as a revocation.
+    pub refusing_cores: BTreeSet<CoreIndex>,
+}
+
+impl Demand {
+    /// `max_len` is what [`Client::find_max_quota_len`] gives for `core`.
+    fn is_met_by(&self, (core, max_len): (CoreIndex, Option<usize>)) -> bool {
+        max_len >= Some(self.quota_len) && !self.refusing_cores.contains(&core)
+    }
+}
+
 /// The state of the groups at the start of a rotation.
 pub(super) struct Rotation {
-    /// The home core if its group can sign, or else the first other one whose group can.
-    pub core: Option<CoreIndex>,
+    /// The cores whose groups can sign, with the home core first.
+    pub signing_cores: Vec<CoreIndex>,
     pub blocked_cores: Vec<CoreIndex>,
 }
 
@@ -41,6 +57,44 @@ impl Cores {
         cores.iter().try_for_each(|&core| client.check_core(core))?;
         client.monitor_cores(&cores);
         Ok(Self { client: client.clone(), builder, cores, start_time: Instant::now() })
+    }
+
+    /// Returns the cores that would admit each of `demands` now. It ignores a demand that no core meets
+    /// together with the earlier ones.
+    pub fn select_admitting<'a>(&self, demands: impl IntoIterator<Item = &'a Demand>) -> Self {
+        let mut limits = self.list_limits();
+        let mut apply_demand = |demand: &Demand| {
+            if limits.iter().any(|&limit| demand.is_met_by(limit)) {
+                limits.retain(|&limit| demand.is_met_by(limit));
+            }
+        };
+        apply_demand(&Demand::default());
+        demands.into_iter().for_each(apply_demand);
+        let (client, cores) = (self.client.clone(), limits.iter().map(|&(core, _)| core).collect());
+        Self { client, cores, ..*self }
+    }
+
+    /// Returns whether some core would admit `demand` now.
+    pub fn may_admit(&self, demand: &Demand) -> bool {
+        self.list_limits().into_iter().any(|limit| demand.is_met_by(limit))
+    }
+
+    fn list_limits(&self) -> Vec<(CoreIndex, Option<usize>)> {
+        let (client, slot) = (&self.client, self.client.get_arrival_slot());
+        let get_limit = |&core| (core, client.find_max_quota_len(core, self.builder, slot));
+        self.cores.iter().map(get_limit).collect()
+    }
+
+    pub fn contains(&self, core: CoreIndex) -> bool {
+        self.cores.contains(&core)
+    }
+
+    /// Returns `core` if it is one of these, or else another, whose group can sign if any can.
+    pub fn select_core(&self, core: CoreIndex) -> CoreIndex {
+        if self.contains(core) {
+            return core;
+        }
+        self.find_other_core(core, &BTreeSet::new()).unwrap_or(self.cores[0])
     }
 
     /// It also follows the network's time, if that is ahead of the local clock.
@@ -70,12 +124,10 @@ impl Cores {
 
     /// Waits until the monitor finds the group of `core` blocked, and returns a core that can sign.
     pub async fn wait_for_replacement(&self, core: CoreIndex) -> CoreIndex {
-        let Self { client, builder, cores, .. } = self;
+        let Self { client, cores, .. } = self;
         loop {
             let next_probe = client.watch_next_probe();
-            if let Some(other) =
-                client.find_replacement(*builder, core, cores, client.get_arrival_slot())
-            {
+            if let Some(other) = client.find_replacement(core, cores, client.get_arrival_slot()) {
                 return other;
             }
             next_probe.await;
@@ -108,7 +160,6 @@ impl Cores {
 
     fn can_sign(&self, core: CoreIndex, slot: Slot) -> bool {
         matches!(self.client.get_group_state(core, slot), Some(GroupState::Signing { .. }))
-            && (core == self.cores[0] || self.client.may_authorize(core, self.builder, slot))
     }
 
     /// Keeps the cores monitored, and returns once a new package would reach the next rotation's groups.
@@ -124,7 +175,11 @@ impl Cores {
             sleep(early_time.unwrap_or(time).min(PROBE_INTERVAL)).await;
         }
         Rotation {
-            core: cores.iter().copied().find(|&core| self.can_sign(core, slot)),
+            signing_cores: cores
+                .iter()
+                .copied()
+                .filter(|&core| self.can_sign(core, slot))
+                .collect(),
             blocked_cores: cores
                 .iter()
                 .copied()

@@ -22,7 +22,7 @@ use tokio::{
 
 use super::{
     ChainError, Shared,
-    cores::{Cores, Rotation},
+    cores::{Cores, Demand, Rotation},
     journal::ChainEntry,
     latency::LatencyHistory,
     package::{Computation, Event, PackageTask, Stall},
@@ -36,6 +36,7 @@ use crate::{
 pub(super) struct Block {
     pub work: Work,
     pub options: SubmitOptions,
+    pub demand: Demand,
     /// Its upload, which each of its packages starts again.
     pub transfer: Arc<Transfer>,
     /// The packages that an earlier process issued.
@@ -110,6 +111,7 @@ impl Driver {
             if let Err(failure) = self.perform_actions() {
                 break failure;
             }
+            let admitting_cores = self.select_admitting_cores();
             // A new block comes last, so that it gets the latest core and root.
             tokio::select! {
                 biased;
@@ -122,7 +124,7 @@ impl Driver {
                     rotation.set(self.cores.clone().wait_for_rotation());
                 }
                 // The monitor's probes may time out behind an upload.
-                core = self.cores.wait_for_replacement(self.pipeline.core()), if !self.shared.window.is_link_busy() => {
+                core = admitting_cores.wait_for_replacement(self.pipeline.core()), if !self.shared.window.is_link_busy() => {
                     self.replacements.clear();
                     let blocked_core = self.pipeline.core();
                     self.leave_core(blocked_core, core, None);
@@ -134,6 +136,11 @@ impl Driver {
             }
         };
         self.stop_chain(block_index, error).await;
+    }
+
+    /// Returns the cores to which the chain may move with its blocks in flight.
+    fn select_admitting_cores(&self) -> Cores {
+        self.cores.select_admitting(self.blocks.iter().map(|(block, _)| &block.demand))
     }
 
     fn add_block(&mut self, mut block: Block) {
@@ -152,10 +159,24 @@ impl Driver {
         {
             match action {
                 Action::Issue { block_index, core, link } => {
-                    let Block { work, transfer, .. } =
+                    let admitting_core = self.select_admitting_cores().select_core(core);
+                    if admitting_core != core {
+                        tracing::info!(
+                            from = core,
+                            to = admitting_core,
+                            "a chain leaves a core that does not admit its blocks"
+                        );
+                        self.pipeline.set_core(admitting_core);
+                        continue;
+                    }
+                    let Block { work, demand, transfer, .. } =
                         &self.blocks[self.get_position(block_index)].0;
                     transfer.set_remaining_len(work.extrinsics_len());
-                    if !transfer.is_admitted() {
+                    // If it needs another core than an ancestor does, it waits for that ancestor.
+                    if !transfer.is_admitted()
+                        || block_index != oldest_index
+                            && !self.cores.select_admitting([demand]).contains(core)
+                    {
                         break;
                     }
                     let slot = self.shared.client.get_current_slot();
@@ -247,22 +268,23 @@ impl Driver {
     }
 
     fn handle_end(&mut self, (block_index, hash, result): PackageEnd) {
+        let position = self.get_position(block_index);
+        let Some((block, packages)) = self.blocks.get_mut(position) else { return };
+        let Some(package) = packages.get_mut(&hash) else { return };
+        let (core, latency) = (package.core, package.issue_time.elapsed());
+        let is_core_specific = result.as_ref().is_err_and(SubmitError::is_core_specific);
+        block.demand.refusing_cores.extend(is_core_specific.then_some(core));
         let outcome = match &result {
             Ok(Some(receipt)) => Outcome::Certified(receipt.guarantee().segments_root()),
             Ok(None) => Outcome::Stale,
+            Err(_) if is_core_specific && self.cores.may_admit(&block.demand) => Outcome::Stale,
             Err(SubmitError::Unknown { .. }) => Outcome::Refused,
             Err(_) => Outcome::Failed,
         };
-        let position = self.get_position(block_index);
-        if let Some(package) =
-            self.blocks.get_mut(position).and_then(|block| block.1.get_mut(&hash))
-        {
-            package.result = result.transpose();
-            self.pipeline.handle_outcome(block_index, hash, outcome);
-            let (core, latency) = (package.core, package.issue_time.elapsed());
-            if matches!(outcome, Outcome::Certified(_)) && core == self.pipeline.core() {
-                self.handle_latency(core, latency);
-            }
+        package.result = result.transpose();
+        self.pipeline.handle_outcome(block_index, hash, outcome);
+        if matches!(outcome, Outcome::Certified(_)) && core == self.pipeline.core() {
+            self.handle_latency(core, latency);
         }
     }
 
@@ -280,7 +302,8 @@ impl Driver {
     }
 
     fn find_faster_core(&self, core: CoreIndex) -> Option<CoreIndex> {
-        self.cores.find_other_core(core, &(&self.refusing_cores | &self.slow_cores))
+        self.select_admitting_cores()
+            .find_other_core(core, &(&self.refusing_cores | &self.slow_cores))
     }
 
     fn handle_event(&mut self, event: Event) {
@@ -307,8 +330,9 @@ impl Driver {
             self.pipeline.handle_stall(stall.core, Some(stall.hash));
         } else if self.replacements.is_empty() {
             let excluded_cores = self.refusing_cores.iter().copied().filter(|_| stall.is_refused);
-            let search =
-                self.cores.clone().select_replacement(stall.core, excluded_cores.collect());
+            let search = self
+                .select_admitting_cores()
+                .select_replacement(stall.core, excluded_cores.collect());
             self.replacements.push(search.map(move |core| (stall, core)).boxed());
         }
     }
@@ -349,11 +373,14 @@ impl Driver {
         self.pipeline.handle_stall(from, stalled_hash);
     }
 
-    fn handle_rotation(&mut self, Rotation { core, blocked_cores }: Rotation) {
+    fn handle_rotation(&mut self, Rotation { signing_cores, blocked_cores }: Rotation) {
         self.refusing_cores.clear();
         self.slow_cores.clear();
         self.pipeline.handle_rotation();
-        let Some(core) = core else { return };
+        let cores = self.select_admitting_cores();
+        let Some(core) = signing_cores.into_iter().find(|&core| cores.contains(core)) else {
+            return;
+        };
         self.replacements.clear();
         self.pipeline.set_core(core);
         // The previous group may have refused the last packages, and this one cannot sign them.

@@ -5,7 +5,7 @@
 //! | `pipeline` | Decides which package to issue and which block to confirm, without I/O |
 //! | `driver` | Performs those decisions, and feeds the results back |
 //! | `package` | Takes one package to its receipt, and checks its report |
-//! | `cores` | Finds a core whose group can sign |
+//! | `cores` | Finds a core that admits the blocks, and whose group can sign |
 //! | `latency` | Notices that a core has become slow |
 //! | `journal` | Records each package before it is sent |
 //!
@@ -15,6 +15,7 @@
 //! The submitter moves to a fallback core if its group cannot sign, refuses, or adds no second
 //! signature to a first one, and issues the blocks in flight again there. It also moves, with new
 //! blocks only, if its group has two members and three receipts in a row take much longer than usual.
+//! It uses only cores that authorize it, and whose quota allows the blocks in flight.
 //! It returns at a later rotation. It anchors a block again if its group still refuses it two slots
 //! after its anchor. No block is sent while an ancestor is refused, or its program is known to fail.
 
@@ -30,23 +31,27 @@ use std::{
     pin::Pin,
     sync::{Arc, OnceLock},
     task::{Context, Poll},
+    time::Duration,
 };
 
 use coreguard_protocol::{CoreIndex, RootIdentifier, SigningKey, Slot, VerifiedReceipt};
 use coreguard_runtime::TransferWindow;
 use futures::{FutureExt, future::OptionFuture};
-use tokio::sync::{Semaphore, mpsc, oneshot};
+use tokio::{
+    sync::{Semaphore, mpsc, oneshot},
+    time::timeout,
+};
 use tokio_util::task::AbortOnDropHandle;
 
 pub use self::journal::ChainJournal;
 use self::{
-    cores::Cores,
+    cores::{Cores, Demand},
     driver::{Block, Driver},
     journal::ChainEntry,
     pipeline::{Parent, Pipeline},
 };
 use super::{SubmitError, SubmitOptions};
-use crate::{Client, Error, SignedPackage, Work};
+use crate::{Client, Error, JournalEntry, SignedPackage, Verdict, Work};
 
 /// Options of a [`ChainSubmitter`].
 #[derive(Clone, Debug)]
@@ -89,14 +94,19 @@ pub enum ChainError {
     )]
     #[allow(missing_docs)]
     BadParentImport { block_index: u64, segment_index: u16, export_count: u16 },
-    /// The block was not submitted, because that could fork the chain.
+    /// The block was not submitted, because that could fork the chain. Another block may take the index
+    /// once the ledger has proven that each package in the journal has expired.
     #[error(
-        "the journal has other content for block {0}, or belongs to another builder key or network"
+        "the journal has other content for block {0}, which the ledger has not proven expired, or \
+         belongs to another builder key or network"
     )]
     OtherBlock(u64),
     /// The chain has stopped at `block_index`, and all earlier blocks are confirmed. `error` describes
     /// only that block. Later ones get this error too, although they may be certified.
-    #[error("the chain stopped at block {block_index}: {error}")]
+    #[error(
+        "the chain stopped at block {block_index}, which {}: {error}",
+        describe_replacement(error)
+    )]
     #[allow(missing_docs)]
     Failed { block_index: u64, error: Arc<SubmitError> },
     /// The submitter was closed or dropped. The block may be or become certified.
@@ -169,7 +179,7 @@ impl ChainSubmitter {
         }
         let to_error = |error: Error| ChainError::from_block(first_index, error.into());
         let cores = Cores::new(client, key.public(), core, &fallback_cores).map_err(to_error)?;
-        let first_core = cores.select_first_core().await;
+        let first_core = cores.select_admitting([]).select_first_core().await;
         let parent = parent.as_ref().map(VerifiedReceipt::guarantee);
         let pipeline = Pipeline::new(first_index, parent.map(Parent::from), first_core);
         let read_entries = OptionFuture::from(journal.as_ref().map(ChainJournal::read_entries));
@@ -194,8 +204,8 @@ impl ChainSubmitter {
         self.next_index
     }
 
-    /// Sends `work` as the next block. It waits only while `max_in_flight` blocks are unconfirmed, and
-    /// submits nothing if it is cancelled.
+    /// Sends `work` as the next block. It waits only while `max_in_flight` blocks are unconfirmed, or to
+    /// ask the ledger about other content in the journal. It submits nothing if it is cancelled.
     ///
     /// The chain fails if the block's program fails, or if it has no receipt within `options.timeout`.
     /// That time starts again whenever an earlier block's upload advances, or that block is confirmed.
@@ -215,27 +225,48 @@ impl ChainSubmitter {
                 export_count,
             });
         }
-        let recorded = self.recorded.get(&index).cloned().unwrap_or_default();
-        let has_recorded_packages = |work: &Work| {
-            recorded.iter().all(|ChainEntry { package, link, .. }| {
-                let signed = self.shared.sign_block(work, package.core, package.anchor_slot, *link);
-                signed.hash() == package.package_hash
-            })
-        };
-        let client = &self.shared.client;
-        let work = if recorded.is_empty() {
-            client.select_layout(&work).await
-        } else {
-            (work.find_layout(client.network(), has_recorded_packages))
-                .ok_or(ChainError::OtherBlock(index))?
-        };
+        let (work, recorded) = self.match_journal(work, options.timeout).await?;
         (self.next_index, self.parent_export_count) = (index.wrapping_add(1), work.export_count());
         let (confirmation, receipt) = oneshot::channel();
         let transfer = Arc::new(self.shared.window.add_transfer(work.extrinsics_len()));
-        let block = Block { work, options, transfer, recorded, confirmation, permit };
+        let quota_len = work.get_quota_len(self.shared.client.network());
+        let demand = Demand { quota_len, ..Demand::default() };
+        let block = Block { work, options, demand, transfer, recorded, confirmation, permit };
         // If the task has ended, `receipt` reports why.
         let _ = self.blocks.send(block);
         Ok(PendingBlock { index, receipt, failure: failure.clone() })
+    }
+
+    /// Returns the next block's `work` in its layout, and the journal's entries of that content.
+    async fn match_journal(
+        &self,
+        work: Work,
+        lookup_timeout: Duration,
+    ) -> Result<(Work, Vec<ChainEntry>), ChainError> {
+        let client = &self.shared.client;
+        let mut recorded = self.recorded.get(&self.next_index).cloned().unwrap_or_default();
+        let is_match = |work: &Work, &ChainEntry { package, link, .. }: &ChainEntry| {
+            let signed = self.shared.sign_block(work, package.core, package.anchor_slot, link);
+            signed.hash() == package.package_hash
+        };
+        let has_entry = |work: &Work| recorded.iter().any(|entry| is_match(work, entry));
+        let work =
+            match recorded.first().and_then(|_| work.find_layout(client.network(), has_entry)) {
+                Some(work) => work,
+                None => client.select_layout(&work).await,
+            };
+        // Other content before an entry of `work` had expired when that entry was written.
+        let others = recorded.iter().rev().take_while(|entry| !is_match(&work, entry));
+        for JournalEntry { core, anchor_slot, package_hash } in
+            Vec::from_iter(others.map(|entry| entry.package))
+        {
+            let verdict = client.fetch_verdict(core, anchor_slot, package_hash).boxed();
+            if !matches!(timeout(lookup_timeout, verdict).await, Ok(Ok(Verdict::Expired))) {
+                return Err(ChainError::OtherBlock(self.next_index));
+            }
+        }
+        recorded.retain(|entry| is_match(&work, entry));
+        Ok((work, recorded))
     }
 
     /// Stops submitting, and returns once the journal is released. Await the pending blocks first.
@@ -279,6 +310,14 @@ impl Future for PendingBlock {
 impl ChainError {
     fn from_block(block_index: u64, error: SubmitError) -> Self {
         Self::Failed { block_index, error: Arc::new(error) }
+    }
+}
+
+fn describe_replacement(error: &SubmitError) -> &'static str {
+    match error {
+        _ if error.is_final() => "may be replaced",
+        SubmitError::ProgramFailed(_) | SubmitError::ReportMismatch(_) => "cannot be replaced",
+        _ => "may be replaced only if its packages expire without a receipt",
     }
 }
 

@@ -32,7 +32,7 @@ pub(super) enum Action {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Outcome {
     Certified(SegmentTreeRoot),
-    /// The guarantors do not take its anchor any more.
+    /// The guarantors do not take its anchor any more, or only another core admits its block.
     Stale,
     /// The guarantors refuse it, possibly for lack of an ancestor.
     Refused,
