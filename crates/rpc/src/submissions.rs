@@ -3,13 +3,20 @@
 use std::{collections::VecDeque, sync::Arc};
 
 use bytes::Bytes;
-use coreguard_client::{EventKind, ReportCheck, SignedPackage, SubmitEvent, SubmitOptions};
-use coreguard_protocol::{
-    CoreIndex, Package, VerifiedGuarantee, VerifiedReceipt, WorkPackageHash, messages::Stage,
+use coreguard_client::{
+    Cause, Client, EventKind, ReportCheck, SignedPackage, SubmitError, SubmitEvent, SubmitOptions,
 };
+use coreguard_protocol::{
+    CoreIndex, Package, Reason, VerifiedGuarantee, VerifiedReceipt, WorkPackageHash,
+    messages::{GuaranteeKey, Stage},
+};
+use futures::{FutureExt, future::try_join_all};
 use jam_types::AnyBytes;
 use parking_lot::Mutex;
-use tokio::sync::watch;
+use tokio::{
+    sync::{broadcast, watch},
+    time::{Instant, sleep, sleep_until},
+};
 
 use crate::{
     backend::Backend,
@@ -62,20 +69,32 @@ impl PackageState {
     }
 }
 
+type Entry = (WorkPackageHash, watch::Receiver<PackageState>);
+
 /// The latest submissions, oldest first.
-#[derive(Default)]
-pub struct Submissions(Mutex<VecDeque<(WorkPackageHash, watch::Receiver<PackageState>)>>);
+#[derive(Clone)]
+pub struct Submissions {
+    entries: Arc<Mutex<VecDeque<Entry>>>,
+    /// The hash of each package whose submission starts, starts again or ends.
+    changes: broadcast::Sender<WorkPackageHash>,
+}
+
+impl Default for Submissions {
+    fn default() -> Self {
+        Self { entries: Arc::default(), changes: broadcast::Sender::new(4 * MAX_SUBMISSION_COUNT) }
+    }
+}
 
 impl Submissions {
     /// Returns the submission of `hash` that has come furthest, and the newest of several.
     pub fn find(&self, hash: WorkPackageHash) -> Option<watch::Receiver<PackageState>> {
-        let entries = self.0.lock();
+        let entries = self.entries.lock();
         let states = entries.iter().filter(|entry| entry.0 == hash).map(|(_, state)| state);
         states.max_by_key(|state| state.borrow().get_rank()).cloned()
     }
 
     fn insert(&self, hash: WorkPackageHash) -> Result<watch::Sender<PackageState>, Error> {
-        let mut entries = self.0.lock();
+        let mut entries = self.entries.lock();
         if entries.len() == MAX_SUBMISSION_COUNT {
             let index = (entries.iter().position(|(_, state)| state.borrow().is_final())).ok_or(
                 Error::Busy { quantity: "running submissions", limit: MAX_SUBMISSION_COUNT },
@@ -85,6 +104,78 @@ impl Submissions {
         let (sender, receiver) = watch::channel(PackageState::Submitting);
         entries.push_back((hash, receiver));
         Ok(sender)
+    }
+
+    /// Submits `package`, and again if one of `parents` was unknown and has since appeared.
+    ///
+    /// A child's request can overtake that of its parent, which is invisible until its last byte. The
+    /// child waits here, because each attempt would use its builder's admission rate.
+    async fn submit_after_parents(
+        &self,
+        client: &Client,
+        package: &SignedPackage,
+        parents: &[WorkPackageHash],
+        options: SubmitOptions,
+    ) -> Result<VerifiedReceipt, SubmitError> {
+        let deadline = Instant::now() + options.timeout;
+        let window_end = client.parameters().get_signing_window(package.anchor_slot).end;
+        let mut are_parents_found = parents.is_empty();
+        let mut attempt_options = options;
+        loop {
+            let mut changes = self.changes.subscribe();
+            let _ = self.changes.send(package.hash());
+            let result = client.submit(package, attempt_options.clone()).boxed().await;
+            let lacks_import = matches!(&result, Err(SubmitError::Unknown { cause: Cause::Refused(refusal), .. })
+                if refusal.reason == Reason::UnknownRoot);
+            if !lacks_import
+                || are_parents_found
+                || parents.iter().any(|&hash| self.has_state(hash, PackageState::is_final_failure))
+            {
+                return result;
+            }
+            tokio::select! {
+                biased;
+                () = client.wait_for_slot(window_end) => return result,
+                () = sleep_until(deadline) => return result,
+                hash = wait_for_change(&mut changes, parents) => {
+                    let is_failed = |state: &_| matches!(state, PackageState::Failed(_));
+                    if hash.is_some_and(|hash| self.has_state(hash, is_failed)) {
+                        return result;
+                    }
+                }
+                () = wait_for_guarantees(client, parents) => are_parents_found = true,
+            }
+            attempt_options.timeout = deadline.saturating_duration_since(Instant::now());
+        }
+    }
+
+    fn has_state(&self, hash: WorkPackageHash, predicate: impl Fn(&PackageState) -> bool) -> bool {
+        self.find(hash).is_some_and(|state| predicate(&state.borrow()))
+    }
+}
+
+/// Returns the next of `changes` that is one of `hashes`, or `None` if one may have been missed.
+async fn wait_for_change(
+    changes: &mut broadcast::Receiver<WorkPackageHash>,
+    hashes: &[WorkPackageHash],
+) -> Option<WorkPackageHash> {
+    loop {
+        let hash = changes.recv().await.ok()?;
+        if hashes.contains(&hash) {
+            return Some(hash);
+        }
+    }
+}
+
+/// Looks `hashes` up once per slot until each has a guarantee, since another client may submit them.
+async fn wait_for_guarantees(client: &Client, hashes: &[WorkPackageHash]) {
+    loop {
+        sleep(client.parameters().slot_duration()).await;
+        let lookups =
+            hashes.iter().map(|&hash| client.find_guarantee(GuaranteeKey::Package(hash)).boxed());
+        if try_join_all(Vec::from_iter(lookups)).await.is_ok() {
+            return;
+        }
     }
 }
 
@@ -166,8 +257,13 @@ impl Backend {
             event_sender.send_if_modified(|state| apply_event(state, event.kind));
         };
         let checked = SubmitOptions { on_event: Some(Arc::new(on_event)), ..Default::default() };
+        let submissions = self.submissions.clone();
         tokio::spawn(async move {
             let is_authorized = client.is_authorized(&package);
+            let parents =
+                Vec::from_iter(package.list_dependencies().into_iter().filter_map(|key| {
+                    if let GuaranteeKey::Package(hash) = key { Some(hash) } else { None }
+                }));
             let package = SignedPackage::new(core, &package, extrinsics);
             let submit = async {
                 // The check runs the package's program here, so a caller without an authorized key
@@ -178,12 +274,13 @@ impl Backend {
                         .submit(&package, SubmitOptions { report_check, ..checked.clone() })
                         .await?;
                 }
-                client.submit(&package, checked).await
+                submissions.submit_after_parents(&client, &package, &parents, checked).await
             };
             sender.send_replace(match submit.await {
                 Ok(receipt) => PackageState::Available(Arc::new(receipt)),
                 Err(error) => PackageState::Failed(error.into()),
             });
+            let _ = submissions.changes.send(package.hash());
             drop(permit);
         });
         Ok(receiver)

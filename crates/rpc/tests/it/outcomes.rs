@@ -56,3 +56,25 @@ async fn submission_after_the_signing_window_returns_the_earlier_report() {
     let second = submit_and_wait(&test, build_out_of_gas(), anchor_slot).await.unwrap();
     assert_eq!(second["guarantee"]["report_hash"], first["guarantee"]["report_hash"]);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn descendants_that_overtake_their_parent_wait_for_it() {
+    let (test, key) = (TestNetwork::start(build_parameters()).await, get_builder_key());
+    let client = Client::connect(test.network.clone()).unwrap();
+    let anchor_slot = client.wait_for_signable_slot(0).await.unwrap();
+    let build_block = |round_count| PackageBuilder::compute(round_count).export_count(1);
+    let get_hash = |block: &PackageBuilder| {
+        block.clone().build().unwrap().sign(&test.network, 0, anchor_slot, &key).hash()
+    };
+    let parent = build_block(1);
+    let child = build_block(2).import(get_hash(&parent), 0);
+    let grandchild = build_block(3).import(get_hash(&child), 0);
+    let submit_parent = async {
+        // Each guarantor has given up on the child by then. The test passes with any delay.
+        tokio::time::sleep(std::time::Duration::from_secs(5)).await;
+        submit_and_wait(&test, parent, anchor_slot).await
+    };
+    let [child, grandchild] =
+        [child, grandchild].map(|block| submit_and_wait(&test, block, anchor_slot));
+    tokio::try_join!(child, grandchild, submit_parent).unwrap();
+}
