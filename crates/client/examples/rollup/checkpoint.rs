@@ -90,12 +90,16 @@ impl Checkpoint {
         })
     }
 
+    /// Returns the index in `pending` of the first child of `state`.
+    pub fn find_first_child(&self) -> Option<usize> {
+        let hash = hash_many(&[&encode_segments(&self.state)])[0];
+        self.pending.iter().position(|block| block.parent_hash == hash)
+    }
+
     /// Moves to the first pending child of `state` and prints it. Returns whether there was one.
     pub fn apply_first_child(&mut self) -> bool {
-        let (hash, height) = (hash_many(&[&encode_segments(&self.state)])[0], self.state.height);
-        let Some(index) = self.pending.iter().position(|block| block.parent_hash == hash) else {
-            return false;
-        };
+        let Some(index) = self.find_first_child() else { return false };
+        let height = self.state.height;
         let Block { state, state_root, package_hash, .. } = self.pending.remove(index);
         println!(
             "block {height}: package {}, state {}, {} accounts",

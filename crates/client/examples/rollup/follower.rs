@@ -26,6 +26,8 @@ pub struct Chain<'a> {
     args: &'a Args,
     client: &'a Client,
     follower: LedgerFollower,
+    /// The core's events at the last head that was read.
+    head_event_count: u64,
     pub checkpoint: Checkpoint,
 }
 
@@ -33,7 +35,7 @@ impl<'a> Chain<'a> {
     /// Fails if a new `checkpoint` can no longer find the first block, before a sequencer makes another.
     pub async fn open(args: &'a Args, client: &'a Client, checkpoint: Checkpoint) -> Result<Self> {
         let follower = client.follow_ledger(checkpoint.get_cursor(args, client)?)?;
-        let mut chain = Self { args, client, follower, checkpoint };
+        let mut chain = Self { args, client, follower, head_event_count: 0, checkpoint };
         if chain.checkpoint.cursor.is_none() {
             chain.advance_cursor().await?;
         }
@@ -47,6 +49,34 @@ impl<'a> Chain<'a> {
             self.advance_cursor().await?;
         }
         self.checkpoint.save(self.args)
+    }
+
+    /// Returns the state after the next block, or `None` if the ledger's present head has no such block.
+    pub async fn find_next_state(&mut self) -> Result<Option<State>> {
+        let mut is_head_fresh = false;
+        loop {
+            if let Some(index) = self.checkpoint.find_first_child() {
+                return Ok(Some(self.checkpoint.pending[index].state.clone()));
+            } else if self.follower.cursor().get_event_count(self.args.core) < self.head_event_count
+            {
+                self.advance_cursor().await?;
+            } else if is_head_fresh {
+                return Ok(None);
+            } else {
+                (self.head_event_count, is_head_fresh) = (self.fetch_event_count().await, true);
+            }
+        }
+    }
+
+    async fn fetch_event_count(&self) -> u64 {
+        loop {
+            let slot = self.client.get_current_slot();
+            match self.client.fetch_stored_events(self.args.core, 0..1).await {
+                Ok(events) => return events.summary.event_count,
+                Err(error) => eprintln!("retrying: {error}"),
+            }
+            self.client.wait_for_slot(slot + 1).await;
+        }
     }
 
     async fn advance_cursor(&mut self) -> Result<()> {

@@ -4,8 +4,8 @@
 //! A restart therefore resumes the same package, and no block is lost. A block is published twice only
 //! if the ledger closes its slot without certifying it.
 //!
-//! It builds only on final blocks, so several sequencers may run at once, as during a failover. A
-//! block therefore takes about two of the ledger's intervals, also if slots are shorter.
+//! It builds only on the last final block, so several sequencers may run at once, as during a
+//! failover. A block therefore takes about two of the ledger's intervals, also if slots are shorter.
 
 use std::{convert::Infallible, fs, path::PathBuf};
 
@@ -38,10 +38,20 @@ pub async fn run_sequencer(
     eprintln!("a follower needs --follow {}", to_hex(&key.public()));
     client.wait_for_slot(args.first_slot.get()).await;
     while chain.checkpoint.state.height < args.block_count {
+        let final_state = chain.find_next_state().await?;
         let (parent, parent_root) = (&chain.checkpoint.state, chain.checkpoint.state_root);
         let (height, (work, state)) =
             (parent.height, build_block(key, args.seed, parent, parent_root)?);
         let block = SubmittedBlock { args, client, key, height, work, state };
+        if let Some(state) = final_state
+            && !(state == block.state && block.has_retained_package()?)
+        {
+            chain.apply_next_block().await?;
+            if block.get_path("journal").exists() {
+                fs::remove_file(block.get_path("journal"))?;
+            }
+            continue;
+        }
         let mut guarantee = block.submit_block().await?;
         tokio::select! {
             biased;
@@ -70,6 +80,17 @@ struct SubmittedBlock<'a> {
 impl SubmittedBlock<'_> {
     fn get_path(&self, extension: &str) -> PathBuf {
         self.args.directory.join(format!("block-{}.{extension}", self.height))
+    }
+
+    /// Returns whether an earlier run has sent a package whose receipt can still be collected.
+    fn has_retained_package(&self) -> Result<bool> {
+        let (path, parameters) = (self.get_path("journal"), self.client.parameters());
+        let oldest_anchor = parameters.get_oldest_retained_anchor(self.client.get_current_slot());
+        Ok(path.exists()
+            && Journal::open(path)?
+                .list_entries()
+                .iter()
+                .any(|entry| entry.anchor_slot >= oldest_anchor))
     }
 
     /// Saves a receipt of the block, and returns its guarantee.

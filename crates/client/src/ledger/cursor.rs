@@ -57,6 +57,12 @@ impl LedgerCursor {
         &self.filter
     }
 
+    /// Returns how many events of `core` precede the cursor, or 0 until it has found its start there.
+    /// Compare it with the `summary` of [`fetch_events`](crate::Client::fetch_events).
+    pub fn get_event_count(&self, core: CoreIndex) -> u64 {
+        self.trees.get(&core).map_or(0, |tree| tree.event_count)
+    }
+
     fn compute_checksum(&self) -> Hash {
         hash_many(&[&self.encode()])[0]
     }

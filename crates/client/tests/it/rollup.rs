@@ -249,6 +249,24 @@ async fn empty_directory_starts_no_second_chain_after_the_first_block_has_expire
 }
 
 #[tokio::test(start_paused = true)]
+async fn sequencer_that_is_behind_publishes_no_block_of_a_decided_height() {
+    let cluster = start_simulated(100_000, Arc::new(BuiltinRefiner)).await;
+    let primary = Args { block_count: 6, ..create_sequencer_args(&cluster) };
+    let directory = cluster.directory.path().join("standby");
+    let standby = Args { seed: 1, directory, block_count: 10, ..primary.clone() };
+    run_process(&cluster, 1, primary.clone()).await.unwrap();
+    run_process(&cluster, 2, standby).await.unwrap();
+    // The primary has crashed before it sent block 6.
+    let (slot, hash) = (cluster.client.get_current_slot(), to_hex(&[7_u8; 32]));
+    let journal_path = primary.directory.join("block-6.journal");
+    fs::write(&journal_path, format!("coreguard-journal 1\n1 {slot} {hash}\n")).unwrap();
+    assert_eq!(cluster.client.list_guarantees(1, 0..Slot::MAX).await.unwrap().len(), 10);
+    run_process(&cluster, 3, Args { block_count: 11, ..primary }).await.unwrap();
+    assert_eq!(cluster.client.list_guarantees(1, 0..Slot::MAX).await.unwrap().len(), 11);
+    assert!(!journal_path.exists());
+}
+
+#[tokio::test(start_paused = true)]
 async fn child_that_imports_by_package_hash_is_no_block() {
     let cluster = start_simulated(100_000, Arc::new(BuiltinRefiner)).await;
     let args = Args { block_count: 1, ..create_sequencer_args(&cluster) };
