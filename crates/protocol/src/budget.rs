@@ -9,8 +9,8 @@ use std::ops::{Range, RangeInclusive};
 use jam_std_common::max_bundle_size;
 
 use crate::{
-    ChainView, Parameters, Roster, SEGMENT_LEN, Slot, VerifiedGuarantee, WorkReport, codec::Encode,
-    messages::MAX_GUARANTEE_LEN, quota::KEY_LEN,
+    ChainView, CoreIndex, Parameters, Roster, SEGMENT_LEN, Slot, VerifiedGuarantee, WorkReport,
+    codec::Encode, messages::MAX_GUARANTEE_LEN, quota::KEY_LEN,
 };
 
 /// A part of a core's budget, of which each slot supplies [`SLOT_COST`].
@@ -30,7 +30,7 @@ const BASE_PACKAGES_PER_SLOT: u32 = 2;
 /// The builders of one core that can each have a package admitted in every slot. It is what two thirds
 /// of [`get_group_quota`] allow.
 pub const CORE_BUILDER_CAPACITY: usize = 4;
-/// What each of those builders has reserved in every slot. By default, no package costs more.
+/// The least that each of those builders has reserved in every slot. By default, no package costs more.
 pub const RESERVATION_COST: Cost = SLOT_COST / BASE_PACKAGES_PER_SLOT as Cost;
 
 const GROUP_SLOTS_PER_SLOT: Cost = 3;
@@ -41,7 +41,41 @@ const RECORD_OVERHEAD_LEN: usize = 4 << 10;
 const PACKAGES_KEY: &[u8; KEY_LEN] = b"quota/01network/packages";
 const BYTES_KEY: &[u8; KEY_LEN] = b"quota/01network/bytes\0\0\0";
 
-/// Returns the total cost of the reports of one group in `rotation` that an assurer stores.
+/// The anchor slots before a rotation that have reservations in it.
+pub const RESERVED_EARLIER_SLOTS: Slot = 2;
+
+/// What one core reserves in each anchor slot for the first packages of its builders.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Reservations {
+    /// The builders that the core accepts.
+    pub builder_count: usize,
+    /// The cost of one reservation.
+    pub cost: Cost,
+}
+
+impl Reservations {
+    /// Returns the reservations of `core` under `roster`.
+    pub fn new(parameters: &Parameters, roster: &Roster, core: CoreIndex) -> Self {
+        CoreBudget::new(parameters, roster)
+            .get_reservations(roster.iterate_authorizers(core).count())
+    }
+
+    /// Returns their number in each anchor slot.
+    pub fn count(self) -> usize {
+        self.builder_count.min(CORE_BUILDER_CAPACITY)
+    }
+
+    /// Returns the total cost of the reports of the core's group in `rotation` that an assurer stores.
+    /// Two thirds of it cover the reservations, and leave at least as much as by default.
+    pub fn get_group_quota(self, rotation: &Range<Slot>) -> Cost {
+        let excess_cost = (self.count() as Cost * self.cost)
+            .saturating_sub(CORE_BUILDER_CAPACITY as Cost * RESERVATION_COST);
+        let anchor_count = rotation.len() as Cost + Cost::from(RESERVED_EARLIER_SLOTS);
+        get_group_quota(rotation) + (excess_cost * anchor_count * 3).div_ceil(2)
+    }
+}
+
+/// Returns the least value of [`Reservations::get_group_quota`], which a default budget has.
 pub fn get_group_quota(rotation: &Range<Slot>) -> Cost {
     (GROUP_SLOTS_PER_SLOT * rotation.len() as Cost + GROUP_BURST_SLOTS) * SLOT_COST
 }
@@ -98,9 +132,19 @@ impl CoreBudget {
         self.get_cost(get_max_charged_len(self.recovery_threshold))
     }
 
-    /// Returns the most reports of one group in `rotation` that an assurer stores.
+    /// Returns the most reports of any one group in `rotation` that an assurer stores.
     pub fn get_group_report_limit(self, rotation: &Range<Slot>) -> usize {
-        (get_group_quota(rotation) / self.get_cost(0)) as usize
+        let reservations = self.get_reservations(CORE_BUILDER_CAPACITY);
+        (reservations.get_group_quota(rotation) / self.get_cost(0)) as usize
+    }
+
+    /// Up to [`CORE_BUILDER_CAPACITY`] builders each have one that covers the largest admitted package.
+    fn get_reservations(self, builder_count: usize) -> Reservations {
+        let cost = match builder_count <= CORE_BUILDER_CAPACITY {
+            true => self.get_max_cost().clamp(RESERVATION_COST, SLOT_COST),
+            false => RESERVATION_COST,
+        };
+        Reservations { builder_count, cost }
     }
 }
 
@@ -120,6 +164,13 @@ fn get_max_charged_len(recovery_threshold: usize) -> usize {
 }
 
 impl VerifiedGuarantee {
+    /// Returns its group's quota, or `None` while the epoch of its slot is unknown.
+    pub fn get_group_quota(&self, chain: &impl ChainView) -> Option<Cost> {
+        let (parameters, epoch) = (chain.parameters(), chain.get_epoch_at(self.slot())?);
+        let reservations = Reservations::new(parameters, epoch.roster(), self.core());
+        Some(reservations.get_group_quota(&parameters.get_rotation(self.slot())))
+    }
+
     /// Returns its part of its group's quota, or `None` while the epoch of its slot is unknown.
     pub fn get_cost(&self, chain: &impl ChainView) -> Option<Cost> {
         let budget = CoreBudget::find(chain, self.slot())?;

@@ -37,7 +37,8 @@ pub use address::{AddressAnnouncement, HostPort, MAX_ANNOUNCEMENT_LEN};
 pub use assignment::{Group, shuffle};
 pub use budget::{
     BYTES_PER_SLOT_RANGE, CORE_BUILDER_CAPACITY, CoreBudget, Cost, DEFAULT_PACKAGES_PER_SLOT,
-    PACKAGES_PER_SLOT_RANGE, RESERVATION_COST, SLOT_COST, get_group_quota,
+    PACKAGES_PER_SLOT_RANGE, RESERVATION_COST, RESERVED_EARLIER_SLOTS, Reservations, SLOT_COST,
+    get_group_quota,
 };
 pub use bundle::{BundlePrefix, ImportBuffer, ImportRegion, Mappings, VerifiedBundle};
 pub use certificate::{Assurance, Certificate, CertificateError};

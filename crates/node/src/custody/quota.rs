@@ -53,19 +53,18 @@ pub struct GroupQuota {
 }
 
 impl GroupQuota {
-    /// Counts `guarantee` at `cost`, unless its group would exceed the limit. A repeated report is free.
+    /// Counts `guarantee` at `cost`, unless its group would exceed `limit`. A repeated report is free.
     pub fn try_charge(
         &mut self,
         parameters: &Parameters,
         guarantee: &VerifiedGuarantee,
         cost: Cost,
+        limit: Cost,
     ) -> bool {
         let rotation = parameters.get_rotation(guarantee.slot());
         let (reports, total_cost) =
             self.reports.entry((rotation.end, guarantee.core())).or_default();
-        if *total_cost + cost <= get_group_quota(&rotation)
-            && reports.insert(guarantee.report_hash())
-        {
+        if *total_cost + cost <= limit && reports.insert(guarantee.report_hash()) {
             *total_cost += cost;
         }
         reports.contains(&guarantee.report_hash())

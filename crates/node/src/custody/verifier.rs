@@ -158,9 +158,10 @@ impl Verifier {
             return Err(Reason::StaleAnchor.into());
         }
         let cost = guarantee.get_cost(&*self.chain).ok_or(Reason::UnknownEpoch)?;
+        let limit = guarantee.get_group_quota(&*self.chain).ok_or(Reason::UnknownEpoch)?;
         let mut quota = self.quota.lock();
         quota.expire(earliest_slot);
-        if !quota.try_charge(parameters, guarantee, cost) {
+        if !quota.try_charge(parameters, guarantee, cost, limit) {
             return Err(Reason::RateLimited.into());
         }
         Ok(())

@@ -7,13 +7,11 @@ use std::{
 };
 
 use coreguard_protocol::{
-    ChainView, CoreBudget, CoreIndex, Cost, MAX_CLOCK_SKEW, Package, Parameters, Public, Quota,
-    Reason, Refusal, SEGMENT_LEN, Slot, WorkPackageHash, WorkReport, WorkReportHash,
+    ChainView, CoreBudget, CoreIndex, Cost, MAX_CLOCK_SKEW, Package, Public, Quota, Reason,
+    Refusal, Reservations, SEGMENT_LEN, Slot, WorkPackageHash, WorkReport, WorkReportHash,
     messages::GuaranteeKey,
 };
-use coreguard_refine::{
-    BuilderAuthorizer, Refiner, can_refine, has_overlapping_shards, is_report_of,
-};
+use coreguard_refine::{BuilderAuthorizer, Refiner, can_refine, get_quota_len, is_report_of};
 use coreguard_runtime::{Pool, run_blocking};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use tokio::time::{Instant, sleep};
@@ -140,8 +138,7 @@ impl Admission {
         }
         let quota = assignment.epoch.roster().get_quota(core, authorizer.hash());
         // Each rotation's guarantors would admit one such package, however small the quota.
-        let quota_len = get_quota_len(self.chain.parameters(), &package);
-        if quota.bytes_per_slot.is_some_and(|limit| quota_len > limit.get() as usize) {
+        if get_quota_len(&package, self.chain.parameters().code()) > quota.get_max_len() {
             return Err(Reason::Oversize.into());
         }
         let budget = assignment.get_budget(self.chain.parameters());
@@ -230,7 +227,7 @@ impl Admission {
             self.check_quorum()?;
         }
         let allocation = self
-            .check_capacity(&checked, &claim, jobs)
+            .check_capacity(&checked, &claim, Some(jobs))
             .inspect_err(|&refusal| self.overload.record_refusal(claim.account.0, refusal))?;
         let was_signed = self.signer.has_signed(&checked.package);
         Ok(Job::new(
@@ -243,6 +240,11 @@ impl Admission {
             checked.is_repeated,
             allocation == Allocation::Existing,
         ))
+    }
+
+    /// Charges a package that a co-guarantor has signed without this validator, and creates no job.
+    pub fn charge_announcement(&self, checked: &CheckedPackage) -> Result<(), Refusal> {
+        self.check_capacity(checked, &self.build_claim(checked), None).map(drop)
     }
 
     /// A report that is signed without a quorum gets neither a receipt nor an exclusion until repair
@@ -328,18 +330,18 @@ impl Admission {
     }
 
     /// Only a builder's package is refused for the load. A share is not, so that the three guarantors have
-    /// each package that one of them admits.
+    /// each package that one of them admits. `jobs` is `None` for an announcement.
     fn check_capacity(
         &self,
         checked: &CheckedPackage,
         claim: &Claim,
-        jobs: &Jobs,
+        jobs: Option<&Jobs>,
     ) -> Result<Allocation, Refusal> {
         let Claim { account, anchor_slot, .. } = *claim;
         let current_slot = self.chain.get_current_slot();
         let (is_share, data_len) = (
             checked.origin != Origin::Builder,
-            get_quota_len(self.chain.parameters(), &checked.package),
+            get_quota_len(&checked.package, self.chain.parameters().code()),
         );
         let request = BudgetRequest {
             package_hash: claim.package_hash,
@@ -351,6 +353,12 @@ impl Admission {
         };
         let mut budget = self.lock_budget(checked, current_slot);
         let allocation = budget.check(request, current_slot);
+        let is_announcement = jobs.is_none();
+        if allocation == Some(Allocation::Existing)
+            && (is_announcement || budget.take_announcement(claim.package_hash))
+        {
+            return Ok(Allocation::Existing);
+        }
         let arrival = Arrival {
             account,
             is_share,
@@ -363,7 +371,8 @@ impl Admission {
             quota: checked.quota,
         };
         let mut rates = self.get_rates(checked.is_repeated).lock();
-        let jobs = jobs.values().filter(|job| checked.is_repeated || !job.is_repeated);
+        let jobs = (jobs.into_iter().flat_map(Jobs::values))
+            .filter(|job| checked.is_repeated || !job.is_repeated);
         (rates.check(arrival, Instant::now()))
             .map_err(|delay| Reason::RateLimited.retry_after(delay))?;
         let allocation = allocation.ok_or_else(|| {
@@ -394,6 +403,9 @@ impl Admission {
         }
         rates.charge(arrival);
         budget.charge(request, allocation);
+        if is_announcement {
+            budget.add_announcement(claim.package_hash);
+        }
         Ok(allocation)
     }
 
@@ -407,8 +419,9 @@ impl Admission {
         let rotation = parameters.get_rotation(checked.assignment.guarantee_slot());
         let key = (rotation.end, core);
         let create_budget = || {
-            let builder_count = checked.assignment.epoch.roster().iterate_authorizers(core).count();
-            ReportBudget::new(rotation, builder_count, checked.inherited_cost)
+            let reservations =
+                Reservations::new(parameters, checked.assignment.epoch.roster(), core);
+            ReportBudget::new(rotation, reservations, checked.inherited_cost)
         };
         MutexGuard::map(self.budgets.lock(), |budgets| {
             // A share is still admitted in the slot after its rotation.
@@ -472,12 +485,6 @@ fn find_report_cost(
         Some(guarantee) => budget.get_cost(budget.measure_report(guarantee.report())),
         None => budget.get_max_cost(),
     }
-}
-
-/// Returns the bytes that count against a builder's quota. Exports that repeat the bundle count once.
-pub fn get_quota_len(parameters: &Parameters, package: &Package) -> usize {
-    let has_overlap = has_overlapping_shards(package, parameters.code());
-    if has_overlap { package.max_bundle_len() } else { get_data_len(package) }
 }
 
 /// Returns a bound on the bytes that are erasure-coded for `package`.

@@ -177,6 +177,7 @@ impl Driver {
             error = wait_for_eviction() => return Err(error),
         }
         let signed = self.sign_report(job, report_hash).await?;
+        self.bundles.spawn_announcements(job);
 
         let guarantee_and_scatter = async {
             let signing_instant = Instant::now();

@@ -158,6 +158,14 @@ impl JobState {
         }
     }
 
+    /// Returns whether `co_guarantor` is known to have the package, or a share to it has been tried.
+    pub fn is_informed(&self, co_guarantor: ValIndex) -> bool {
+        self.signatures.contains_key(&co_guarantor)
+            || self.expected_ends.contains_key(&co_guarantor)
+            || self.deferring_guarantors.contains(&co_guarantor)
+            || self.shares.contains_key(&co_guarantor)
+    }
+
     pub fn find_requested_share(&self) -> Option<ValIndex> {
         let mut shares = self.shares.iter();
         shares.find(|(_, share)| **share == ShareState::Requested).map(|(&receiver, _)| receiver)

@@ -2,7 +2,8 @@
 //!
 //! Each builder has a backlog of admitted packages. A core drains one slot of its budget per slot,
 //! split between the builders that have a backlog, so a flood takes only what the others leave.
-//! All three guarantors count the same packages, whichever of them is the lead.
+//! All three guarantors count the same packages, because one that gets neither a copy nor a share of a
+//! signed package gets an announcement.
 //! A package with a reservation in the `ReportBudget` adds to the backlog, but never waits for it.
 //! A builder with a `Quota` must also stay within that.
 

@@ -1,9 +1,9 @@
 //! The reports that this validator may sign for one core in one rotation.
 //!
-//! Assurers store reports of a group up to a cost of `get_group_quota`. Each report needs two of the three
+//! Assurers store reports of a group up to a cost of its quota. Each report needs two of the three
 //! guarantors, so the group stays within that if each admits at most two thirds of it.
 //!
-//! Part of the budget is reserved: for each anchor slot, `RESERVATION_COST` for each of up to
+//! Part of the budget is reserved: for each anchor slot, one of the `Reservations` for each of up to
 //! `CORE_BUILDER_CAPACITY` builders. A reservation that is unused when its anchor stops being recent
 //! serves a late package of its builder. Each builder keeps one of those, and any further one joins the
 //! unreserved part, which all other packages share.
@@ -17,19 +17,21 @@ use std::{
 };
 
 use coreguard_protocol::{
-    CORE_BUILDER_CAPACITY, Cost, Public, RESERVATION_COST, Slot, WorkPackageHash, get_group_quota,
+    CORE_BUILDER_CAPACITY, Cost, Public, RESERVED_EARLIER_SLOTS, Reservations, Slot,
+    WorkPackageHash,
 };
 
 pub struct ReportBudget {
     rotation: Range<Slot>,
-    /// The reservations of each anchor slot.
-    reservation_count: usize,
+    reservations: Reservations,
     /// The anchor slots and builders of the admitted packages, unless the core has too many builders.
     admitted_anchors: Option<BTreeSet<(Slot, Public)>>,
     /// An upper bound on what an earlier run of this validator signed in `rotation`.
     inherited_cost: Cost,
     /// What is set aside for each admitted package.
     admitted_costs: BTreeMap<WorkPackageHash, Cost>,
+    /// The admitted packages that a co-guarantor has only announced, and that have no job.
+    announced_hashes: BTreeSet<WorkPackageHash>,
     /// The sum of `admitted_costs`.
     admitted_cost: Cost,
     repeated_cost: Cost,
@@ -63,10 +65,12 @@ pub enum Allocation {
 }
 
 impl ReportBudget {
-    pub fn new(rotation: Range<Slot>, builder_count: usize, inherited_cost: Cost) -> Self {
+    pub fn new(rotation: Range<Slot>, reservations: Reservations, inherited_cost: Cost) -> Self {
         Self {
-            reservation_count: builder_count.min(CORE_BUILDER_CAPACITY),
-            admitted_anchors: (builder_count <= CORE_BUILDER_CAPACITY).then(BTreeSet::new),
+            reservations,
+            announced_hashes: BTreeSet::new(),
+            admitted_anchors: (reservations.builder_count <= CORE_BUILDER_CAPACITY)
+                .then(BTreeSet::new),
             inherited_cost,
             admitted_costs: BTreeMap::new(),
             admitted_cost: 0,
@@ -87,7 +91,7 @@ impl ReportBudget {
             return Some(Allocation::Existing);
         }
         if self.find_reservation(request).is_some() {
-            let excess_cost = request.cost.saturating_sub(RESERVATION_COST);
+            let excess_cost = request.cost.saturating_sub(self.reservations.cost);
             return (excess_cost <= self.get_unreserved_cost()).then_some(Allocation::Reserved);
         }
         // The other two leads may be admitting as many at this moment, and this one must accept their shares.
@@ -114,7 +118,7 @@ impl ReportBudget {
     /// Counts a package for which [`Self::check`] has just returned `allocation`.
     pub fn charge(&mut self, request: BudgetRequest, allocation: Allocation) {
         // A reserved package keeps all of its reservation until its outputs are known.
-        let min_cost = if allocation == Allocation::Reserved { RESERVATION_COST } else { 0 };
+        let min_cost = if allocation == Allocation::Reserved { self.reservations.cost } else { 0 };
         if allocation != Allocation::Existing {
             self.set_cost(request.package_hash, request.cost.max(min_cost));
         }
@@ -133,6 +137,16 @@ impl ReportBudget {
             }
             Allocation::Existing => {}
         }
+    }
+
+    /// Notes that the package `package_hash`, which has just been charged, has no job.
+    pub fn add_announcement(&mut self, package_hash: WorkPackageHash) {
+        self.announced_hashes.insert(package_hash);
+    }
+
+    /// Returns whether an announcement has paid for the first job of `package_hash`.
+    pub fn take_announcement(&mut self, package_hash: WorkPackageHash) -> bool {
+        self.announced_hashes.remove(&package_hash)
     }
 
     /// Replaces what is set aside for an admitted package by the `cost` of its report. Returns whether
@@ -159,7 +173,8 @@ impl ReportBudget {
         let retained = self.reserved_builders.split_off(&late_slot);
         let past_builders = mem::replace(&mut self.reserved_builders, retained);
         // It excludes the reservations that other builders or an earlier run have used.
-        let released_count = ((self.get_unreserved_cost() - old_cost) / RESERVATION_COST) as usize;
+        let released_count =
+            ((self.get_unreserved_cost() - old_cost) / self.reservations.cost) as usize;
         let has_unused_reservation = |builder: &Public| {
             let used_count = past_builders.values().filter(|used| used.contains(builder)).count();
             used_count < (old_start..late_slot).len()
@@ -174,7 +189,7 @@ impl ReportBudget {
     /// The previous slot counts, because a package sent at its end arrives in the current one. The slot
     /// before that is for late packages, which thus take no reservation from a recent one.
     fn get_reserved_anchors(&self) -> Range<Slot> {
-        self.current_slot.saturating_sub(2)..self.rotation.end
+        self.current_slot.saturating_sub(RESERVED_EARLIER_SLOTS)..self.rotation.end
     }
 
     /// Returns the anchor slot whose reservation can pay for `request`.
@@ -183,23 +198,26 @@ impl ReportBudget {
         // No package uses a slot before its anchor, which an earlier run may have used.
         let slot = request.anchor_slot.max(anchors.start);
         let is_unused = self.reserved_builders.get(&slot).is_none_or(|builders| {
-            builders.len() < self.reservation_count && !builders.contains(&request.builder)
+            builders.len() < self.reservations.count() && !builders.contains(&request.builder)
         });
         (!request.is_repeated && anchors.contains(&slot) && is_unused).then_some(slot)
     }
 
     /// Returns what is left beside the unused reservations.
     fn get_unreserved_cost(&self) -> Cost {
-        let limit = get_group_quota(&self.rotation) * 2 / 3;
+        let limit = self.reservations.get_group_quota(&self.rotation) * 2 / 3;
         let used_count: usize = self.reserved_builders.values().map(BTreeSet::len).sum();
-        let unused_count = self.get_reserved_anchors().len() * self.reservation_count - used_count;
-        let reserved_cost = unused_count as Cost * RESERVATION_COST;
+        let unused_count =
+            self.get_reserved_anchors().len() * self.reservations.count() - used_count;
+        let reserved_cost = unused_count as Cost * self.reservations.cost;
         limit.saturating_sub(self.inherited_cost + self.admitted_cost + reserved_cost)
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use coreguard_protocol::{RESERVATION_COST, get_group_quota};
+
     use super::*;
 
     const ROTATION: Range<Slot> = 10..20;
@@ -222,6 +240,15 @@ mod tests {
         }
     }
 
+    fn create_budget(
+        rotation: Range<Slot>,
+        builder_count: usize,
+        inherited_cost: Cost,
+    ) -> ReportBudget {
+        let reservations = Reservations { builder_count, cost: RESERVATION_COST };
+        ReportBudget::new(rotation, reservations, inherited_cost)
+    }
+
     fn build_share(builder_byte: u8, anchor_slot: Slot) -> BudgetRequest {
         let mut package_hash = [0xff; 32];
         package_hash[..2].copy_from_slice(&[builder_byte, anchor_slot as u8]);
@@ -238,7 +265,7 @@ mod tests {
     #[test]
     fn flood_reaches_the_limit_and_leaves_each_builder_one_package_per_anchor() {
         for rotation in [10..11, ROTATION, 10..40] {
-            let mut budget = ReportBudget::new(rotation.clone(), 30, 0);
+            let mut budget = create_budget(rotation.clone(), 30, 0);
             // Each package arrives as late as it can.
             for slot in rotation.start..=rotation.end {
                 budget.count_admitted(build_share(0, 0), slot);
@@ -255,7 +282,7 @@ mod tests {
 
     #[test]
     fn unused_reservations_are_released_once() {
-        let mut budget = ReportBudget::new(ROTATION, 2, 0);
+        let mut budget = create_budget(ROTATION, 2, 0);
         assert_eq!(budget.count_admitted(build_share(0, 0), 10), LIMIT - 2 * 12 + 1);
         assert_eq!(budget.count_admitted(build_share(0, 0), 12), 2 * 2);
         assert_eq!(budget.admit(build_share(0, 10), 10), None);
@@ -264,7 +291,7 @@ mod tests {
 
     #[test]
     fn second_job_of_a_package_costs_nothing() {
-        let mut budget = ReportBudget::new(ROTATION, 1, 0);
+        let mut budget = create_budget(ROTATION, 1, 0);
         assert_eq!(budget.admit(build_share(0, 1), 10), Some(Allocation::Reserved));
         assert_eq!(budget.admit(build_share(0, 0), 10), Some(Allocation::Unreserved));
         budget.count_admitted(build_share(0, 0), 10);
@@ -280,14 +307,14 @@ mod tests {
             (BudgetRequest { is_share: false, anchor_slot: 10, ..share }, 4),
             (BudgetRequest { is_repeated: true, anchor_slot: 9, ..share }, 4),
         ] {
-            let mut budget = ReportBudget::new(ROTATION, 4, 0);
+            let mut budget = create_budget(ROTATION, 4, 0);
             assert_eq!(budget.count_admitted(request, 10), expected_count);
         }
     }
 
     #[test]
     fn third_of_a_lead_is_rounded_down_after_the_first_slot() {
-        let mut budget = ReportBudget::new(ROTATION, 4, 4 * RESERVATION_COST);
+        let mut budget = create_budget(ROTATION, 4, 4 * RESERVATION_COST);
         budget.advance_slot(11);
         assert_eq!(budget.get_unreserved_cost(), 8 * RESERVATION_COST);
         let request = BudgetRequest { is_share: false, ..build_share(0, 0) };
@@ -296,7 +323,7 @@ mod tests {
 
     #[test]
     fn outputs_use_their_own_reservation_and_then_the_unreserved_part() {
-        let mut budget = ReportBudget::new(ROTATION, 4, 0);
+        let mut budget = create_budget(ROTATION, 4, 0);
         let [first, second] =
             [10, 0].map(|slot| BudgetRequest { cost: 1_000, ..build_share(0, slot) });
         budget.admit(first, 10).unwrap();
@@ -312,7 +339,7 @@ mod tests {
 
     #[test]
     fn reports_of_an_earlier_run_use_only_the_unreserved_part() {
-        let mut budget = ReportBudget::new(ROTATION, 1, get_group_quota(&ROTATION));
+        let mut budget = create_budget(ROTATION, 1, get_group_quota(&ROTATION));
         assert_eq!(budget.count_admitted(build_share(0, 15), 15), 1);
     }
 }

@@ -6,6 +6,7 @@ use coreguard_protocol::{
     Parameters, PeerId, Public, Reason, Refusal, Slot, ValIndex, WorkPackageHash,
     messages::{BudgetUse, GuarantorLoad, Stage},
 };
+use coreguard_refine::get_quota_len;
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use tokio::{
@@ -13,12 +14,7 @@ use tokio::{
     time::{Instant, timeout},
 };
 
-use super::{
-    admission::{get_data_len, get_quota_len},
-    handle::Job,
-    job::JobState,
-    scheduler::AccountKey,
-};
+use super::{admission::get_data_len, handle::Job, job::JobState, scheduler::AccountKey};
 use crate::{Timeline, timing::JOB_ARRIVAL_TIMEOUT};
 
 /// Jobs by package and guarantee slot. The admission rate and their deadlines bound their number.
@@ -142,7 +138,7 @@ impl JobTable {
             total.core_bytes += charged_len as u64;
             if job.claim.account == account {
                 total.builder_package_count += 1;
-                total.builder_bytes += get_quota_len(parameters, &job.package) as u64;
+                total.builder_bytes += get_quota_len(&job.package, parameters.code()) as u64;
             }
         }
         total

@@ -199,6 +199,8 @@ pub enum ShareRoute {
     ChainMiddle,
     /// The growing number of the bundle's bytes at the lead, as `u32`. The third guarantor sends the bytes.
     ChainEnd,
+    /// Nothing. The sender has signed the package, which the acceptor only counts against its limits.
+    Announcement,
 }
 
 /// A guarantor's signature, with the hash that it signed.

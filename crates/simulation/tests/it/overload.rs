@@ -21,8 +21,8 @@ use std::{
 use coreguard_client::{Client, EventKind, SubmitOptions};
 use coreguard_network::{get_transfer_time, simulation::Link};
 use coreguard_protocol::{
-    ChainView, CoreIndex, Quota, Reason, SegmentTreeRoot, SigningKey, development,
-    messages::CoreQueue,
+    ChainView, CoreIndex, Quota, Reason, SegmentTreeRoot, SigningKey, codec, development,
+    messages::{CoreQueue, DirectHeader, kind},
 };
 use coreguard_refine::BuilderAuthorizer;
 use coreguard_simulation::{
@@ -461,6 +461,31 @@ fn quota_limits_packages_and_bytes() {
         let refusal = expect_refusal(Reason::RateLimited, submit(0, 1_000)).await;
         sleep(Duration::from_millis(refusal.retry_after_ms.into())).await;
         submit(0, 1_000).await.unwrap();
+    });
+}
+
+#[test]
+fn builder_that_leaves_out_each_guarantor_in_turn_stays_within_its_quota() {
+    let quota = Quota { packages_per_slot: NonZeroU32::new(1), bytes_per_slot: None };
+    run_with_second_builder(quota, async |cluster, builder| {
+        let (group, end_slot) = (cluster.get_guarantors(0), cluster.get_slot() + ROTATION_SLOTS);
+        let header =
+            DirectHeader { core: 0, parents: Vec::new(), aggregator: None, is_split: false };
+        let (header, mut certified_count) = (codec::encode(&header), 0);
+        while cluster.get_slot() < end_slot {
+            let package = builder.prepare(cluster, 1_000, Duration::ZERO);
+            let [lead, receiver] = [0, 1].map(|offset| group[(certified_count + offset) % 3]);
+            let (signed, share_request) = (&package.signed, codec::encode(&receiver));
+            let messages: [&[u8]; 4] =
+                [&header, &signed.encoded, &signed.extrinsics.concat(), &share_request];
+            match exchange(builder.client.endpoint(), lead, kind::SUBMIT_DIRECT, &messages).await {
+                Ok(_) => certified_count += 1,
+                Err(refusal) => assert_eq!(refusal.reason, Reason::RateLimited),
+            }
+            sleep(SLOT / 10).await;
+        }
+        // The burst adds three.
+        assert!((12..=14).contains(&certified_count), "{certified_count}");
     });
 }
 

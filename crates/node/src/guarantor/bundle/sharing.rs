@@ -13,7 +13,7 @@ use coreguard_protocol::{
     messages::{MAX_SMALL_MESSAGE_LEN, ReportSignature, ShareHeader, SharePlan, ShareRoute, kind},
 };
 use coreguard_runtime::Backoff;
-use tokio::time::{sleep, timeout_at};
+use tokio::time::{sleep, timeout, timeout_at};
 
 use super::{BundleTransfer, buffer::BundleReader, chaining::announce_lens};
 use crate::{
@@ -99,6 +99,37 @@ impl BundleTransfer {
         loop {
             self.share_bundle(job, bundle, job.wait_for(JobState::find_requested_share).await);
         }
+    }
+
+    /// Announces the signed package of `job` to each co-guarantor that shows no sign of it for half a
+    /// slot. A builder that left out each guarantor in turn would otherwise get 1.5 times its rate.
+    pub(in crate::guarantor) fn spawn_announcements(self: &Arc<Self>, job: &Arc<Job>) {
+        for receiver in job.assignment.get_co_guarantors() {
+            if job.read(|state| state.is_informed(receiver)) {
+                continue;
+            }
+            let (transfer, job) = (self.clone(), job.clone());
+            self.supervisor.spawn("package announcement", async move {
+                let is_informed = job.wait_until(|state| state.is_informed(receiver));
+                if timeout(transfer.chain.timing.slot / 2, is_informed).await.is_err() {
+                    let announcement = transfer.announce_package(&job, receiver);
+                    if let Ok(Err(error)) = timeout_at(job.deadline, announcement).await {
+                        tracing::debug!(receiver, %error, "an announcement failed");
+                    }
+                }
+            });
+        }
+    }
+
+    async fn announce_package(&self, job: &Job, receiver: ValIndex) -> Result<(), RequestError> {
+        let peer = job.assignment.get_peer(receiver);
+        let mut stream =
+            self.endpoint.open(&peer, kind::SHARE_PACKAGE, TrafficClass::Critical).await?;
+        let plan =
+            SharePlan { core: job.core, route: ShareRoute::Announcement, has_imports: false };
+        stream.send_all([codec::encode(&plan), job.package.encoded().clone()]).await?;
+        stream.finish();
+        Ok(stream.receive_end().await?)
     }
 
     fn share_bundle(self: &Arc<Self>, job: &Arc<Job>, bundle: &VerifiedBundle, receiver: ValIndex) {

@@ -6,7 +6,10 @@ use std::sync::Arc;
 use coreguard_network::{CANCELLED, TrafficClass};
 use coreguard_protocol::{
     CoreIndex, MAX_PACKAGE_LEN, Mappings, Package, PeerId, Reason, Refusal, codec,
-    messages::{DirectHeader, MAX_SMALL_MESSAGE_LEN, MAX_STATUS_LEN, ShareHeader, SharePlan, kind},
+    messages::{
+        DirectHeader, MAX_SMALL_MESSAGE_LEN, MAX_STATUS_LEN, ShareHeader, SharePlan, ShareRoute,
+        kind,
+    },
 };
 use coreguard_request::methods::{CopyImports, ResumeShare};
 use parking_lot::Mutex;
@@ -110,6 +113,13 @@ impl Guarantor {
     ) -> Result<(), RequestError> {
         let plan: SharePlan = request.receive(MAX_SMALL_MESSAGE_LEN).await?;
         let package = Package::decode(&request.receive_bytes(MAX_PACKAGE_LEN).await?)?;
+        if plan.route == ShareRoute::Announcement {
+            let origin = Origin::CoGuarantor(request.peer.0);
+            let checked = self.admission.check_package(plan.core, package, origin).await?;
+            self.admission.charge_announcement(&checked)?;
+            request.sender.finish();
+            return Ok(());
+        }
         let Request { peer, receiver, transfer, .. } = request;
         let job = self.admit(plan.core, package, Origin::CoGuarantor(peer.0), || {}).await?;
         let lead = job.assignment.find_co_guarantor(&peer.0).ok_or(Reason::Forbidden)?;

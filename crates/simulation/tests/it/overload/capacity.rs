@@ -17,6 +17,14 @@ fn run_with_rate(
     builder_count: u32,
     scenario: impl AsyncFnOnce(&mut Cluster, &[Builder]),
 ) {
+    run_with_budget((packages_per_slot, None), builder_count, scenario);
+}
+
+fn run_with_budget(
+    (packages_per_slot, bytes_per_slot): (u32, Option<u32>),
+    builder_count: u32,
+    scenario: impl AsyncFnOnce(&mut Cluster, &[Builder]),
+) {
     let mut config = ClusterConfig { epoch_count: 1, ..build_config() };
     config.parameters.epoch_slots = 2 * ROTATION_SLOTS;
     run_with(config, async |cluster| {
@@ -28,6 +36,7 @@ fn run_with_rate(
         cluster.append_record(10, |roster| {
             roster.authorizers[0] = builders.iter().map(get_hash).collect();
             roster.set_packages_per_slot(packages_per_slot);
+            roster.set_bytes_per_slot(bytes_per_slot);
         });
         cluster.publish_schedule().await;
         cluster.wait_for_rotation().await;
@@ -81,6 +90,41 @@ fn first_packages_within_the_capacity_are_admitted_during_a_flood() {
             cluster.wait_for_slot(cluster.get_slot() + 1).await;
         }
     });
+}
+
+/// Each builder sends a first package of `len` bytes in every slot, after a flood by the first builder.
+fn check_first_packages(budget: (u32, Option<u32>), len: usize) {
+    for builder_count in 2..=CORE_BUILDER_CAPACITY as u32 {
+        run_with_budget(budget, builder_count, async |cluster, builders| {
+            for slot_index in 0..2 * ROTATION_SLOTS as usize {
+                let (group, next_slot) = (cluster.get_guarantors(0), cluster.get_slot() + 1);
+                for (index, builder) in builders.iter().enumerate() {
+                    let package = builder.prepare(cluster, len, Duration::ZERO);
+                    let result = submit_to(&builder.client, group[0], &package.signed).await;
+                    assert!(
+                        result.is_ok(),
+                        "builder {index} of {builder_count}, slot {slot_index}"
+                    );
+                    if index == 0 {
+                        for lead in group {
+                            count_certified(cluster, &builders[..1], lead, 8).await;
+                        }
+                    }
+                }
+                cluster.wait_for_slot(next_slot).await;
+            }
+        });
+    }
+}
+
+#[test]
+fn first_packages_are_admitted_if_the_budget_is_one_package() {
+    check_first_packages((1, None), 1_000);
+}
+
+#[test]
+fn first_packages_are_admitted_if_each_takes_nearly_all_of_bytes_per_slot() {
+    check_first_packages((DEFAULT_PACKAGES_PER_SLOT, Some(200_000)), 160_000);
 }
 
 #[test]
