@@ -27,10 +27,7 @@ use coreguard_runtime::{Pool, run_blocking, sleep_approximately};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
-use super::{
-    Origin, Synchronizer, adoption::get_position, quota::get_group_quota,
-    synchronizer::CONCURRENT_QUERY_COUNT,
-};
+use super::{Origin, Synchronizer, adoption::get_position, synchronizer::CONCURRENT_QUERY_COUNT};
 use crate::request::RequestError;
 
 /// The most candidates that only a listing has shown. A further one is of an open slot, which is
@@ -446,7 +443,8 @@ impl Synchronizer {
                 };
                 let total_cost =
                     stored_cost + guarantee.get_cost(&*chain).ok_or(Reason::UnknownEpoch)?;
-                let is_storable = total_cost <= get_group_quota(&rotation) * quota_count
+                let quota = guarantee.get_group_quota(&*chain).ok_or(Reason::UnknownEpoch)?;
+                let is_storable = total_cost <= quota * quota_count
                     || custody.candidates.has_receipt(&Entry::from(&guarantee));
                 costs.insert(
                     (rotation.start, core),

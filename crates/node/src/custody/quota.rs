@@ -11,7 +11,6 @@ use std::{
     ops::Range,
 };
 
-pub use coreguard_protocol::get_group_quota;
 use coreguard_protocol::{
     ChainView, CoreBudget, CoreIndex, Cost, DISTRIBUTION_SLOTS, Parameters, Reason, Slot,
     VerifiedGuarantee, WorkReportHash,
