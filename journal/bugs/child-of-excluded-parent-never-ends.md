@@ -13,3 +13,7 @@ An independent tester found this, with `imports/test_child_of_excluded_parent_ne
 **Cost.** Such a receipt takes three more slots, and a download and a refine of the parent.
 
 **Still open.** Nothing proves the root once the bundle is in no signer's cache and has fewer than R shards, and Python refines only `publish`. The outcome then stays unknown: `test_root_of_an_uncertified_parent_outlasts_its_bundle`.
+
+**In the Rust client, which Python now uses.** This is by reading, and was not run. The submission ends at its timeout, with the guarantee and the cause "it is certified, but its report could not be checked", which names the parent. A `ChainSubmitter` is not affected, because it confirms no child of an uncertified package.
+
+No check can do better. Without the parent's bundle, a true root and one that two colluders have invented look the same: each has two signatures, and no data. A builder that still has the parent can pass the report with `ReportCheck::Expect`, and an import by segments root needs no mapping.
