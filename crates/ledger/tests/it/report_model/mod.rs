@@ -374,10 +374,10 @@ fn check_config(config: Config, is_record_final: bool) {
     let world = config.list_roles().into_iter().map(add_key).collect();
     search.explore_chain(&graph, &BTreeSet::from([world]));
     println!("{config:?}: {:?}", search.totals);
-    assert_eq!(
-        Vec::from_iter(search.totals.outcomes),
-        ["certified", "closed", "dropped", "receipt"]
-    );
+    // The two thirds that deny an entry also seal its slot, unless one of them lies.
+    let mut expected = vec!["certified", "closed", "dropped", "receipt"];
+    expected.retain(|&outcome| outcome != "dropped" || config.liar_count > 0);
+    assert_eq!(Vec::from_iter(search.totals.outcomes), expected);
 }
 
 const LIARS: Config = Config {
