@@ -11,7 +11,7 @@ The fixer of [the first flood](invented-entries-starve-real-ones.md) left it ope
 **Fix.** No rule of validity changes.
 
 - A voter does not seal a slot whose closure would evict an entry (`closure.rs`). A closure needs correct voters, so this binds lying leaders too. Correct leaders drop the invented entries meanwhile, which then leave no event either.
-- That wait ends after 32 blocks for each full list of the core's pending entries, counted from its start. With a third of the leaders lying, 9 are needed on average.
+- That wait ends after 32 blocks for each full list of the core's pending entries, counted from its start. With a third of the leaders lying, 9 are needed on average. A core above half of its share is listed first, since a flood on the other cores would otherwise leave it 12 entries per block against the liars' 64.
 - A candidate with an `Undecided` event stays until a later event decides it, two thirds deny it, or it is stored. A refill asks the events, and not the state, whether such an event has a successor.
 - `list` asks a few validators for a pending guarantee, and then takes the listings of two thirds. A lister that names it and does not supply it does not count.
 
@@ -30,4 +30,4 @@ The fixer of [the first flood](invented-entries-starve-real-ones.md) left it ope
 
 **What remains.** Faulty guarantors that fill a core's share with undecidable reports can still evict an older pending package. It stays repaired and readable, but gets no position. To a validator it looks like those reports ([the argument](receipt-stays-out-of-final-order.md)), so a bounded state cannot keep all of them. With over 65,536 candidates, an evicted one is polled once for each sweep. Until a third of the validators are upgraded, the old ones still supply the seals.
 
-**Tests.** Each was seen to fail without its fix: `faulty_leaders_evict_no_pending_entry_with_short_blocks` at 1,023 validators and the real bound, and the three tests of the simulation's `ledger_floods.rs` at a bound of 16.
+**Tests.** Each was seen to fail without its fix: `faulty_leaders_evict_no_pending_entry_with_short_blocks` at 1,023 validators and the real bound, `core_that_nears_its_capacity_gets_its_whole_limit_of_pending_entries`, and the three tests of the simulation's `ledger_floods.rs` at a bound of 16.

@@ -187,7 +187,16 @@ pub(crate) fn select_entries(
             && due[usize::from(entry.core)].len() < core_limit
     };
     list.extend(MAX_FORWARDED_COUNT, interleave(forwarded).filter(is_admitted));
-    list.extend((MAX_LISTED_ENTRIES - list.entries.len()) / 2, interleave(&due));
+    // With equal shares, a flood on all cores would let one core's pending entries grow until eviction.
+    let is_near_capacity = |&(core, _): &(CoreIndex, _)| {
+        parent.iterate_pending_entries(core).nth(parent.get_undecided_capacity() / 2).is_some()
+    };
+    let urgent = (0..).zip(&due).filter(is_near_capacity).map(|(_, queue)| queue.clone());
+    let urgent = Vec::from_iter(urgent);
+    list.extend(
+        (MAX_LISTED_ENTRIES - list.entries.len()) / 2,
+        interleave(&urgent).chain(interleave(&due)),
+    );
     list.extend(
         MAX_LISTED_ENTRIES,
         backlog.into_iter().chain(interleave(&due)).chain(interleave(&recent)),

@@ -4,7 +4,7 @@ use std::{ops::Range, time::Duration};
 
 use coreguard_ledger::{
     Ballot, Block, Body, Claim, Contribution, Entry, Envelope, Height, Message, SignedStatement,
-    State, Statement, Status, Subject,
+    State, StateLimits, Statement, Status, Subject,
 };
 use coreguard_protocol::{ValIndex, codec::Encode};
 use rand::{Rng, SeedableRng};
@@ -223,4 +223,23 @@ fn few_reports_with_scattered_holders_do_not_inflate_the_proposal() {
     let certified_count = entries.filter(is_certified).count();
     assert!(statements_len < 100_000, "the statements have {statements_len} bytes");
     assert!(certified_count > 1_300, "{certified_count} entries are certified");
+}
+
+/// Faulty leaders can fill the list with entries of other cores, so that equal shares drop too few.
+#[test]
+fn core_that_nears_its_capacity_gets_its_whole_limit_of_pending_entries() {
+    let limits = StateLimits { max_undecided_count: 341 * 200, ..StateLimits::default() };
+    let fixture = Fixture { limits, ..Fixture::new(1_023, 1 << 20) };
+    let mut node = create_listing_leader(&fixture, 1, std::iter::empty());
+    for first_number in [0, 64, 128] {
+        let entries = (0..341).flat_map(|core| {
+            let numbers = (first_number..).take(if core == 0 { 64 } else { 11 });
+            numbers.map(move |number| create_entry(core, 100, number))
+        });
+        let body = Body { entries: entries.collect(), ..Body::default() };
+        let block = node.read_state(|state| create_block(state, 200_000, body));
+        node.replica.import_block(finalize_block(block, QUORUM)).unwrap();
+    }
+    let block = lead_round_with(&fixture, &mut node, 0, |_, _| false);
+    assert_eq!(block.body.entries.iter().filter(|entry| entry.core == 0).count(), 64);
 }
