@@ -238,8 +238,14 @@ impl Client {
                 }
                 loaded => loaded.as_ref().is_some_and(|(record, _)| record.guarantee.is_some()),
             };
-            match loaded {
-                Some((_, range)) if is_copied || progress.pending.contains(&index) => {
+            // During a verification, every event is pending.
+            let is_pending = |event| {
+                gap.is_none()
+                    && progress.pending.contains(&index)
+                    && progress.selection.has_event(event)
+            };
+            match &loaded {
+                Some((_, range)) if is_copied || is_pending(&range.events[0]) => {
                     gap_end_slot = gap_end_slot.min(range.events[0].entry.anchor_slot);
                     break;
                 }

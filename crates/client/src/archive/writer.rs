@@ -34,6 +34,8 @@ use crate::{Client, Error, PackageFilter, Source, ledger::ProvenEvents};
 
 /// The bundles and exports that are in progress. It admits three of the largest packages.
 const MAX_ACTIVE_LEN: usize = 80 << 20;
+/// The records that one step of the search for a gap's end reads.
+const GAP_SAMPLE_COUNT: u64 = 128;
 /// The validator that answers may be behind the one that has supplied the archive's last event.
 const MAX_AWAITED_HEAD_COUNT: usize = 4;
 const HEAD_TIMEOUT: Duration = Duration::from_secs(10);
@@ -127,8 +129,8 @@ impl ArchiveWriter {
     }
 
     /// Makes every passed event pending, so that its objects are verified, and copied again if needed.
+    /// A gap stays lost until then, since followers start after it.
     pub fn schedule_verification(&mut self) {
-        self.progress.lost.clear();
         if !self.progress.indices.is_empty() {
             self.progress.pending.insert(self.progress.indices.clone());
         }
@@ -340,7 +342,10 @@ impl ArchiveWriter {
                 }
                 Err(error) if error.is_archive_fault() => {
                     let is_missing = matches!(error, Error::Archive(ArchiveError::Missing(_)));
-                    let end = if is_new && is_missing { deleted.end } else { start + 1 };
+                    let end = match is_new && is_missing {
+                        true => self.find_gap_end(deleted).await?,
+                        false => start + 1,
+                    };
                     self.record_loss(start..end, Some(error));
                     return Ok(end);
                 }
@@ -369,6 +374,26 @@ impl ArchiveWriter {
                 }
                 Outcome::Lost => self.record_loss(indices, None),
             }
+        }
+        Ok(indices.end)
+    }
+
+    /// Returns the first of `indices` that has a record, or their end. The first one must have none.
+    /// They can be millions, so it reads a sample of each level, which can miss a short run of records.
+    async fn find_gap_end(&self, mut indices: Range<u64>) -> Result<u64, Error> {
+        let (archive, core) = (self.client.get_archive()?, self.core);
+        while indices.end - indices.start > 1 {
+            let step = (indices.end - indices.start).div_ceil(GAP_SAMPLE_COUNT);
+            let sample = (indices.start + 1..indices.end).rev().step_by(step as usize);
+            let reads = sample.map(|index| async move {
+                match archive.load_record((core, index)).await {
+                    Err(ArchiveError::Missing(_)) => Ok(None),
+                    result => ignore_fault(result).map(|_| Some(index)),
+                }
+            });
+            let first = try_join_all(Vec::from_iter(reads)).await?.into_iter().flatten().min();
+            let Some(first) = first else { break };
+            indices = indices.start.max(first.saturating_sub(step))..first;
         }
         Ok(indices.end)
     }
