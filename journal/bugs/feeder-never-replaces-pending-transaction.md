@@ -8,7 +8,7 @@ An independent tester of the connectors found it (D21).
 
 That alone would raise the fees without bound during a halt of the L1, and pay them afterwards. So the priority fee stops at twice the gas price, and the maximum fee at ten times. A transaction that is stuck below the base fee has both fees below the gas price, so it can always be outbid.
 
-The hash is now computed locally. A lost reply or a failed poll no longer ends the wait for a receipt, so `evm deploy` still gets its address. If the node is silent for 60 s, the error names the transaction.
+The hash is now computed locally. A lost reply or a failed poll no longer ends the wait for a receipt, so `evm deploy` still gets its address, which an independent tester of the clients showed too (`evm/test_failed_receipt_poll_loses_contract.py`). If the node is silent for 60 s, the error names the transaction.
 
 **Cost.** A restart can pay twice the earlier priority fee. At the limits, each poll makes some tens of refused requests.
 

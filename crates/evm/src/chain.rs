@@ -1,17 +1,13 @@
 //! Calls and transactions through an EVM node's JSON-RPC.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
-use jsonrpsee::{
-    core::{ClientError, client::ClientT},
-    http_client::HttpClient,
-};
+use jsonrpsee::core::ClientError;
 use serde_json::{Value, json};
 use tokio::time::{Instant, sleep};
 
-use crate::{Account, Address, Error, account::Transaction, hash_keccak};
+use crate::{Account, Address, Error, account::Transaction, hash_keccak, transport::Transport};
 
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 const RECEIPT_POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// A transaction that waits for this long, which is five blocks of Ethereum, is sent again with
 /// higher fees.
@@ -25,7 +21,7 @@ const MAX_GAS_LIMIT: u64 = 1 << 24;
 
 /// One EVM node.
 #[derive(Clone)]
-pub struct Chain(HttpClient);
+pub struct Chain(Arc<Transport>);
 
 /// A transaction that has succeeded.
 #[derive(Clone, Copy, Debug)]
@@ -52,11 +48,7 @@ fn is_refusal(error: &Error) -> bool {
 impl Chain {
     /// It sends no request.
     pub fn new(url: &str) -> Result<Self, Error> {
-        HttpClient::builder()
-            .request_timeout(REQUEST_TIMEOUT)
-            .build(url)
-            .map(Self)
-            .map_err(Error::Url)
+        Transport::new(url).map(Arc::new).map(Self).map_err(Error::Url)
     }
 
     /// Sends any request, and returns its result.
@@ -65,7 +57,10 @@ impl Chain {
         method: &'static str,
         params: &[Value],
     ) -> Result<Value, Error> {
-        self.0.request(method, params).await.map_err(|error| Error::from_request(method, error))
+        self.0
+            .send_request(method, params)
+            .await
+            .map_err(|error| Error::from_request(method, error))
     }
 
     async fn request_quantity(&self, method: &'static str, params: &[Value]) -> Result<u64, Error> {
@@ -143,6 +138,10 @@ impl Chain {
             if let Some(receipt) = self.wait_for_receipt(&hashes).await? {
                 return Ok(receipt);
             }
+            tracing::warn!(
+                ?hashes,
+                "no block has included a transaction within {INCLUSION_TIMEOUT:?}"
+            );
             if is_refused {
                 break;
             }

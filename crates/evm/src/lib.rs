@@ -5,6 +5,7 @@ mod abi;
 mod account;
 mod chain;
 mod error;
+mod transport;
 mod verifier;
 
 pub use abi::hash_keccak;

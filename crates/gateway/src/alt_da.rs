@@ -71,15 +71,14 @@ impl Gateway {
 
     pub(crate) async fn handle_get(&self, request: &Parts, text: &str) -> Response {
         let start_time = Instant::now();
-        let result = self.get_range(request, text).await;
+        let result = self.run_with_timeout(self.get_range(request, text)).await;
         self.gets.record_result(start_time, &result);
         result.unwrap_or_else(Failure::into_response)
     }
 
     async fn get_range(&self, request: &Parts, text: &str) -> Result<Response, Failure> {
         let bytes = decode_commitment(text)?;
-        let inclusion = self.fetch_inclusion(request.uri.query().unwrap_or_default());
-        let inclusion = self.run_with_timeout(inclusion).await?;
+        let inclusion = self.fetch_inclusion(request.uri.query().unwrap_or_default()).await?;
         let commitment = parse_commitment(&self.client, &bytes, inclusion.as_ref())?;
         let input_len = commitment.get_input_len();
         let Ok(range) = parse_range(&request.headers, input_len) else {
@@ -113,6 +112,7 @@ impl Gateway {
                 "with --strict-from, a get needs --l1-rpc-url and an {INCLUSION_PARAMETER} above 0"
             ))
         })?;
+        let _permit = self.gets.acquire_permit(0)?;
         let time = (l1_chain.fetch_block_time(number).await).map_err(|error| {
             Failure::from_external_outage(
                 "cannot read a block from --l1-rpc-url",

@@ -208,8 +208,7 @@ impl Gateway {
         inclusion: Option<&Inclusion>,
     ) -> Result<PermittedBody, Failure> {
         let permit = self.gets.acquire_permit(commitment.get_input_len())?;
-        let fetch = reader::fetch_input(&self.client, commitment, range, inclusion);
-        let input = self.run_with_timeout(fetch).await?;
+        let input = reader::fetch_input(&self.client, commitment, range, inclusion).await?;
         self.gets.metrics.input_bytes.inc_by(input.len() as u64);
         Ok(PermittedBody { bytes: input, permit })
     }

@@ -200,7 +200,8 @@ impl Gateway {
             }
             Call::Recover { message, is_pending, fields } => {
                 drop(permit);
-                let result = self.recover_batch(message, is_pending, fields).await;
+                let result =
+                    self.run_with_timeout(self.recover_batch(message, is_pending, fields)).await;
                 self.gets.record_result(start_time, &result);
                 result.map_err(|failure| {
                     convert_failure(failure, &[(INVALID_STATUS, INVALID_CERTIFICATE)])

@@ -2,6 +2,7 @@
 
 use std::{
     io::Write,
+    net::TcpListener,
     net::TcpStream,
     sync::atomic::{AtomicUsize, Ordering::Relaxed},
     thread,
@@ -406,4 +407,15 @@ fn connections_wait_while_the_gateway_is_paused() {
     kill_process(Pid::from_child(&gateway.process.0), Signal::STOP).unwrap();
     let connect = |_| TcpStream::connect_timeout(&gateway.address, Duration::from_secs(10));
     assert_eq!((0..500).map_while(|index| connect(index).ok()).collect::<Vec<_>>().len(), 500);
+}
+
+#[test]
+fn silent_l1_node_fails_a_get_at_its_timeout() {
+    let (workspace, l1_node) = (Workspace::new(), TcpListener::bind("127.0.0.1:0").unwrap());
+    let _devnet = workspace.start_devnet("--slot-ms 1000");
+    let url = format!("http://{}", l1_node.local_addr().unwrap());
+    let options = format!("--strict-from 1 --l1-rpc-url {url} --timeout-secs 1");
+    let gateway = Gateway::start(&workspace, &options);
+    get_path(gateway.address, "/get/0x01?l1_inclusion_block_number=7")
+        .assert_status(503, "within 1s");
 }

@@ -2,7 +2,7 @@
 
 use std::{
     io::{BufRead, BufReader, Read, Write},
-    net::TcpListener,
+    net::{TcpListener, TcpStream},
     sync::{Arc, Mutex},
     thread,
 };
@@ -59,18 +59,22 @@ impl MockNode {
     }
 }
 
+/// Returns `None` at the end of `stream`.
+fn read_call(stream: &TcpStream) -> Option<Value> {
+    let mut reader = BufReader::new(stream);
+    let lines = (&mut reader).lines().map_while(Result::ok).take_while(|line| !line.is_empty());
+    let len =
+        lines.filter_map(|line| line.strip_prefix("content-length: ")?.parse().ok()).last()?;
+    serde_json::from_reader(reader.take(len)).ok()
+}
+
 /// Returns the result of one transaction, and the fees of the last one that `node` has accepted.
 async fn send_transaction(node: MockNode) -> (Result<Receipt, Error>, [u64; 2]) {
     let (listener, node) = (TcpListener::bind("127.0.0.1:0").unwrap(), Arc::new(Mutex::new(node)));
     let (url, shared) = (format!("http://{}", listener.local_addr().unwrap()), node.clone());
     thread::spawn(move || {
         for stream in listener.incoming().flatten() {
-            let mut reader = BufReader::new(&stream);
-            let lines =
-                (&mut reader).lines().map(Result::unwrap).take_while(|line| !line.is_empty());
-            let len = lines.filter_map(|line| line.strip_prefix("content-length: ")?.parse().ok());
-            let len = len.last().unwrap();
-            let call: Value = serde_json::from_reader(reader.take(len)).unwrap();
+            let call = read_call(&stream).unwrap();
             let (method, mut node) = (call["method"].as_str().unwrap(), shared.lock().unwrap());
             let mut reply = json!({"jsonrpc": "2.0", "id": call["id"]});
             match node.execute_call(method, &call["params"]) {
@@ -129,4 +133,29 @@ async fn lost_replies_lose_no_receipt() {
     let lost_replies = vec!["eth_getTransactionReceipt", "eth_sendRawTransaction"];
     let (result, _) = send_transaction(MockNode { lost_replies, ..Default::default() }).await;
     assert_eq!(result.unwrap().gas_used, 7);
+}
+
+#[tokio::test]
+async fn no_connection_is_reused_after_a_request_without_a_result() {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let chain = Chain::new(&format!("http://{}", listener.local_addr().unwrap())).unwrap();
+    thread::spawn(move || {
+        for (index, stream) in listener.incoming().flatten().enumerate() {
+            thread::spawn(move || {
+                let calls = std::iter::from_fn(|| read_call(&stream));
+                for call in calls.filter(|call| call["method"] == "get_connection_index") {
+                    let reply =
+                        json!({"jsonrpc": "2.0", "id": call["id"], "result": index}).to_string();
+                    let header = format!("HTTP/1.1 200 OK\r\nContent-Length: {}", reply.len());
+                    write!(&stream, "{header}\r\n\r\n{reply}").unwrap();
+                }
+            });
+        }
+    });
+    let first_index = tokio::select! {
+        biased;
+        result = chain.send_request("ignored", &[]) => panic!("{result:?}"),
+        result = chain.send_request("get_connection_index", &[]) => result.unwrap(),
+    };
+    assert_ne!(chain.send_request("get_connection_index", &[]).await.unwrap(), first_index);
 }
