@@ -47,11 +47,47 @@ One was built: remember for 5 s that a transfer was slow, and meanwhile send onl
 | One window for the whole client | A gateway's or JSON-RPC server's unrelated packages would wait behind one faulty group. |
 | Cancelling admitted uploads when the rate falls | It discards their bytes, and their anchors age meanwhile. |
 
+## Congestion
+
+The rules above left a chain 40% of a link that has a tenth of its rate. Traces in the simulation showed four causes, each a decision from a delay that the builder's own queue had made.
+
+| Cause | Rule |
+|---|---|
+| Each package started without knowledge of the link: three copies for a new group, a second guarantor after 750 ms, and a cancelled first upload. | The link is *congested* once every delivery for 2 s has left more than the window waiting. A package then goes only to a lead, may pause for 4 s, and is too slow only below half of the link's rate. |
+| Between two uploads, failed probes moved the chain. The replaced uploads continued, uncounted, so the link looked idle and the chain moved again. | No probe counts within 4 s of a delivery that left a backlog. A replaced or blocked package ends its uploads that are older than 750 ms. |
+| Consecutive blocks had different leads, so children overtook their parents and were refused as `UnknownRoot`. | On a congested link, the lead is the healthy guarantor with the lowest index. One connection sends in order. |
+| The link idled while the end of an upload was reported. | The next transfer starts when a third of the window is left. |
+
+A chain whose link keeps up has no backlog, so only the last rule and the end of replaced uploads apply to it. **The cost:** on a congested link, a dead lead or group is noticed after 4 s, and not after about 1 s.
+
+`print_backlog_throughputs` has these cases. The builder is limited for 100 s, and then has 1.5 times its rate for 30 s. A builder that is short of CPU time has a link of its rate, and its socket stops for a part of every second. Cells are the share of the capacity that was confirmed while limited and while draining, and the packages per block, for seed 1. The middle column had the first rule, the last, and no probes during congestion.
+
+| Chain of 10 Mbit/s | Before | Intermediate | Now |
+|---|---|---|---|
+| A tenth of the uplink | 40%, 68%, 1.08 | 75%, 68%, 1.02 | 80%, 86%, 1.02 |
+| Three tenths | 72%, 84%, 1.01 | 85%, 69%, 1.00 | 85%, 89%, 1.00 |
+| Nine tenths | 74%, 88%, 1.07 | 74%, 72%, 1.01 | 88%, 91%, 1.00 |
+| A tenth, at 20 Mbit/s | 60%, 71%, 1.01 | 85%, 76%, 1.00 | 85%, 88%, 1.00 |
+| A tenth of the CPU time | 20%, 74%, 1.06 | 75%, 78%, 1.01 | **70%**, 88%, 1.01 |
+| Three tenths | 72%, 73%, 1.01 | 87%, 77%, 1.01 | 93%, 91%, 1.00 |
+| Nine tenths | 81%, 76%, 1.03 | 88%, 76%, 1.00 | 93%, 90%, 1.01 |
+
+Seeds 2 and 3 of the first row gave **75%** and 80%. There one block is 5% of the total. Blocks of 1 MB at 1 Mbit/s went from 40% to 72%: the first block after the dip takes 21 s, and each later one 9.1 s.
+
+| File of four parts, 30 Mbit/s | Uplink, before | Now | CPU time, before | Now |
+|---|---|---|---|---|
+| A tenth | 86%, 1.25 | 92%, 1.00 | Timeout | **Timeout** |
+| A third | 73%, 1.25 | 89%, 1.00 | 76%, 1.50 | 92%, **1.25** |
+| Nine tenths | 61%, 1.00 | 82%, 1.00 | 64%, 1.25 | 86%, 1.00 |
+
+**Wrong guesses.** Sending only to a lead made the drain worse, until consecutive blocks got the same one. Declaring congestion after 400 ms lowered the first row from 75% to 60%, in one seed.
+
 ## What remains
 
-- At 1 Mbit/s, a trace shows three causes of waste. A new group gets three copies, since its paths have no rate yet. Guarantors count in steps of 64 KiB, so shared uploads look stalled, and failed probes move the chain. The replaced package's uploads then continue beside the new one's. Aborting those is the next thing to try.
+- A sudden dip to 1 Mbit/s costs 10 to 15 s, because two blocks have left as three copies each before anything is measured. That is most of what the first and the fifth row lack.
+- A file fails if its builder runs for a tenth of each second. A part then needs 34 s of a signing window of 36. The failure was not traced.
 - Concurrent single submissions on one client have no window.
 - If the link collapses while two parts of a file are in flight, both continue and may time out. The repeated command then sends one at a time.
 - A part that needs longer than its signing window alone still fails, because the part length is fixed before any rate is known.
-- Each package still cancels its first slow upload after about 0.5 s, to learn whether another guarantor is faster.
+- Until the link counts as congested, each package cancels its first slow upload after about 0.5 s, to learn whether another guarantor is faster.
 - After a second without deliveries, a burst of large blocks needs a few round trips to open the window.

@@ -25,7 +25,7 @@ pub use rate_limiter::RateLimiter;
 pub use reading::{read_limited, read_limited_text};
 pub use scoped_job::run_scoped_job;
 pub use ticks::{advance_deadline, get_approximate_deadline, sleep_approximately};
-pub use transfer_window::{Transfer, TransferWindow};
+pub use transfer_window::{CONGESTION_TIMEOUT, Transfer, TransferWindow};
 pub use user_input::{UnexpandedPath, check_expanded, format_unreadable_path, mask_secrets};
 pub use workers::{
     LatencyModel, PausablePool, Pool, enable_inline_execution,

@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
+    ops::Range,
     time::Duration,
 };
 
@@ -14,6 +15,13 @@ const RATE_INTERVAL: Duration = Duration::from_secs(1);
 const WINDOW_GAIN: usize = 2;
 /// Short transfers need no measurement. This takes about a second at 1 Mbit/s.
 const MIN_WINDOW_LEN: usize = 128 << 10;
+/// A transfer may start once the older ones have at most the window divided by this left, which is what
+/// arrives while their progress is reported. The link would otherwise idle between long transfers.
+const OVERLAP_DIVISOR: usize = 3;
+/// The link is congested once more than the window has been waiting for this long.
+const MIN_BACKLOG_TIME: Duration = Duration::from_secs(2);
+/// On a congested link, a new path can take this long to deliver anything.
+pub const CONGESTION_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// Admits transfers oldest first, as far as the link delivers all of them in about two seconds.
 ///
@@ -32,8 +40,10 @@ pub struct Transfer {
 struct State {
     /// By ID, so oldest first.
     transfers: BTreeMap<u64, Entry>,
-    /// The time and length of recent deliveries, oldest first.
+    /// The time and length of the deliveries within [`CONGESTION_TIMEOUT`], oldest first.
     deliveries: VecDeque<(Instant, usize)>,
+    /// From this delivery on, each has left more than the window waiting.
+    backlog_start: Option<Instant>,
 }
 
 #[derive(Debug)]
@@ -68,13 +78,21 @@ impl TransferWindow {
         async move { drop(receiver.changed().await) }
     }
 
-    /// Returns whether an unfinished transfer has just advanced. Other requests may then be waiting
-    /// behind it, so their delay is no evidence against a peer.
+    /// Returns whether an unfinished transfer has just advanced, or the link has a backlog. Other requests
+    /// may then be waiting behind a transfer, so their delay is no evidence against a peer.
     pub fn is_link_busy(&self) -> bool {
-        self.0.borrow().transfers.values().any(|entry| {
-            entry.remaining_len > 0
-                && entry.delivery_time.is_some_and(|time| time.elapsed() < RATE_INTERVAL)
-        })
+        let state = self.0.borrow();
+        state.get_backlog().is_some()
+            || state.transfers.values().any(|entry| {
+                entry.remaining_len > 0
+                    && entry.delivery_time.is_some_and(|time| time.elapsed() < RATE_INTERVAL)
+            })
+    }
+
+    /// Returns the delivered bytes per second while the link is congested: it advances, and has been
+    /// unable to deliver the waiting bytes for a while.
+    pub fn get_congested_rate(&self) -> Option<f64> {
+        self.0.borrow().get_congested_rate()
     }
 }
 
@@ -90,7 +108,10 @@ impl Transfer {
         let own_len = state.transfers[&self.id].remaining_len;
         let older_len: usize =
             state.transfers.range(..self.id).map(|(_, entry)| entry.remaining_len).sum();
-        own_len == 0 || older_len == 0 || older_len + own_len <= state.get_window_len()
+        let window_len = state.get_window_len();
+        own_len == 0
+            || older_len <= window_len / OVERLAP_DIVISOR
+            || older_len + own_len <= window_len
     }
 
     /// Waits until the transfer [is admitted](Self::is_admitted).
@@ -106,8 +127,8 @@ impl Transfer {
 
     /// Sets the bytes that have not arrived. A decrease counts as delivered, and an increase is a restart.
     pub fn set_remaining_len(&self, remaining_len: usize) {
-        self.window.0.send_if_modified(|State { transfers, deliveries }| {
-            let (now, mut entries) = (Instant::now(), transfers.range_mut(self.id..));
+        self.window.0.send_if_modified(|state| {
+            let (now, mut entries) = (Instant::now(), state.transfers.range_mut(self.id..));
             let (_, entry) = entries.next().expect("a transfer has an entry");
             let previous_len = std::mem::replace(&mut entry.remaining_len, remaining_len);
             if remaining_len < previous_len {
@@ -115,8 +136,7 @@ impl Transfer {
                 for (_, newer) in entries {
                     (newer.older_delivery_time, newer.timeout_start) = (Some(now), now);
                 }
-                while deliveries.pop_front_if(|(time, _)| now - *time >= RATE_INTERVAL).is_some() {}
-                deliveries.push_back((now, previous_len - remaining_len));
+                state.record_delivery(now, previous_len - remaining_len);
             } else if remaining_len > previous_len {
                 entry.delivery_time = None;
             }
@@ -150,10 +170,37 @@ impl Drop for Transfer {
 }
 
 impl State {
+    fn record_delivery(&mut self, now: Instant, len: usize) {
+        let is_old = |(time, _): &mut (Instant, usize)| now - *time >= CONGESTION_TIMEOUT;
+        while self.deliveries.pop_front_if(is_old).is_some() {}
+        let backlog_start = self.backlog_start.filter(|_| !self.deliveries.is_empty());
+        self.deliveries.push_back((now, len));
+        let remaining_len: usize = self.transfers.values().map(|entry| entry.remaining_len).sum();
+        self.backlog_start =
+            (remaining_len > self.get_window_len()).then_some(backlog_start.unwrap_or(now));
+    }
+
+    /// Returns the first and the last delivery that have left a backlog, if the last is recent.
+    fn get_backlog(&self) -> Option<Range<Instant>> {
+        let &(last_time, _) = self.deliveries.back()?;
+        Some(self.backlog_start?..last_time).filter(|_| last_time.elapsed() < CONGESTION_TIMEOUT)
+    }
+
+    fn get_congested_rate(&self) -> Option<f64> {
+        let Range { start, end } = self.get_backlog()?;
+        let interval = (end - start).min(CONGESTION_TIMEOUT);
+        (interval >= MIN_BACKLOG_TIME)
+            .then(|| self.sum_deliveries(end, interval) as f64 / interval.as_secs_f64())
+    }
+
+    /// Returns the bytes that were delivered in the `interval` before `end`.
+    fn sum_deliveries(&self, end: Instant, interval: Duration) -> usize {
+        let recent = self.deliveries.iter().filter(|&&(time, _)| end - time < interval);
+        recent.map(|(_, len)| len).sum()
+    }
+
     fn get_window_len(&self) -> usize {
-        let now = Instant::now();
-        let recent = self.deliveries.iter().filter(|&&(time, _)| now - time < RATE_INTERVAL);
-        (WINDOW_GAIN * recent.map(|(_, len)| len).sum::<usize>()).max(MIN_WINDOW_LEN)
+        (WINDOW_GAIN * self.sum_deliveries(Instant::now(), RATE_INTERVAL)).max(MIN_WINDOW_LEN)
     }
 }
 

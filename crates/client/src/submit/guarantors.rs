@@ -166,12 +166,25 @@ impl Client {
         guarantors.sort_by_cached_key(|guarantor| {
             let round_trip_time = self.get_round_trip_time(guarantor).unwrap_or(UNKNOWN_ROUND_TRIP);
             (
-                self.is_unreachable(guarantor),
-                self.slow_guarantors.get_time(&guarantor.validator.ed25519),
+                self.get_failure_rank(guarantor),
                 round_trip_time.as_millis() / ROUND_TRIP_RESOLUTION.as_millis(),
             )
         });
         Ok(guarantors)
+    }
+
+    /// Gives consecutive uploads one lead, whose connection sends them in order. On a congested link,
+    /// the round trips show only which path is in use.
+    pub(super) fn sort_leads_by_index(&self, guarantors: &mut [Guarantor]) {
+        guarantors
+            .sort_by_cached_key(|guarantor| (self.get_failure_rank(guarantor), guarantor.index));
+    }
+
+    fn get_failure_rank(&self, guarantor: &Guarantor) -> (bool, Option<Instant>) {
+        (
+            self.is_unreachable(guarantor),
+            self.slow_guarantors.get_time(&guarantor.validator.ed25519),
+        )
     }
 
     /// As [`Self::fetch_guarantors`], for an upload. A client without a connection to any of them

@@ -228,6 +228,10 @@ impl<'a> Submission<'a> {
         }
         let window_change = transfer.map(|transfer| transfer.window().watch_change());
         self.failover.set_older_delivery_time(transfer.and_then(Transfer::get_older_delivery_time));
+        self.failover.set_congested_rate(self.get_congested_rate());
+        if is_paused && transfer.is_some() {
+            self.failover.abort_long_uploads(Instant::now());
+        }
         self.failover.set_paused(is_paused || !transfer.is_none_or(Transfer::is_admitted));
         window_change.into()
     }
@@ -237,7 +241,14 @@ impl<'a> Submission<'a> {
             && self.observer.get_guarantee().is_none()
     }
 
-    fn set_group(&mut self, group: Vec<Guarantor>) {
+    fn get_congested_rate(&self) -> Option<f64> {
+        self.observer.transfer?.window().get_congested_rate()
+    }
+
+    fn set_group(&mut self, mut group: Vec<Guarantor>) {
+        if self.get_congested_rate().is_some() {
+            self.client.sort_leads_by_index(&mut group);
+        }
         let keys: Vec<_> = group.iter().map(|guarantor| guarantor.validator.ed25519).collect();
         self.guarantors.extend(keys.iter().copied().zip(group));
         let upload_plan = self.client.select_upload_plan(self.package.upload_len(), &keys);

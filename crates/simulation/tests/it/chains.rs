@@ -3,6 +3,7 @@
 #![allow(clippy::unwrap_used, reason = "a panic fails the test")]
 
 mod admission;
+mod backlog;
 mod cadence;
 mod slow_uplink;
 

@@ -383,8 +383,11 @@ impl Driver {
         };
         self.replacements.clear();
         self.pipeline.set_core(core);
-        // The previous group may have refused the last packages, and this one cannot sign them.
-        blocked_cores.into_iter().for_each(|core| self.pipeline.handle_stall(core, None));
+        // The previous group may have refused the last packages, and this one cannot sign them. On a
+        // congested link, its probes show nothing.
+        if self.shared.window.get_congested_rate().is_none() {
+            blocked_cores.into_iter().for_each(|core| self.pipeline.handle_stall(core, None));
+        }
     }
 
     /// Returns the error of the oldest block, whose package `hash` has failed.

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use coreguard_protocol::messages::{Progress, Stage};
+use coreguard_runtime::CONGESTION_TIMEOUT;
 use tokio::time::Instant;
 
 use super::{Lateness, SILENCE_TIMEOUT};
@@ -23,6 +24,8 @@ pub(super) struct Timeouts {
     pub first_status: Option<Instant>,
     /// See [`Attempt::get_queue_deadline`].
     pub older_delivery_time: Option<Instant>,
+    /// If so, an upload is not late within [`CONGESTION_TIMEOUT`] of its last advance.
+    pub is_congested: bool,
 }
 
 #[derive(Debug)]
@@ -72,7 +75,12 @@ impl Attempt {
             .map(|timeout| (self.stage_start_time + timeout, Lateness::Stalled(stage)));
         let release_end = (self.release_deadline.filter(|_| self.is_refining))
             .map(|deadline| (deadline, Lateness::Stalled(stage)));
-        let queue_deadline = self.get_queue_deadline(timeouts.older_delivery_time);
+        let congestion_deadline = (timeouts.is_congested && stage == Stage::Receiving).then(|| {
+            let older_time = timeouts.older_delivery_time.unwrap_or(self.last_advance_time);
+            self.last_advance_time.max(older_time) + CONGESTION_TIMEOUT
+        });
+        let queue_deadline =
+            self.get_queue_deadline(timeouts.older_delivery_time).max(congestion_deadline);
         (deadlines.into_iter())
             .chain(stage_end)
             .chain(release_end)

@@ -16,7 +16,7 @@ use coreguard_protocol::{
     Public, Reason, Refusal, WorkPackageHash,
     messages::{Progress, Stage},
 };
-use coreguard_runtime::Backoff;
+use coreguard_runtime::{Backoff, CONGESTION_TIMEOUT};
 use tokio::time::Instant;
 
 use self::attempt_state::{Attempt, Timeouts};
@@ -41,7 +41,8 @@ pub(super) enum Action {
     StartDirect(Public),
     /// Send this guarantor the half of the package with this index, or only its header.
     StartSplit(Public, Option<usize>),
-    /// End the attempt without blame, because another part of its split upload has failed.
+    /// End the attempt without blame, because another part of its split upload has failed, or another
+    /// package needs the link.
     Abort(Public),
     /// Report that the attempt is late.
     ReportLate(Public, Lateness),
@@ -83,13 +84,15 @@ pub(super) struct Failover {
     attempts: BTreeMap<Public, Attempt>,
     histories: BTreeMap<Public, History>,
     pending_actions: VecDeque<Action>,
-    /// Bytes per second of the last upload that was cancelled as too slow.
+    /// Bytes per second of the last upload that was cancelled as too slow, or else of the congested link.
     cancelled_upload_rate: Option<f64>,
     first_status_deadline: Option<Instant>,
     is_first_attempt_unanswered: bool,
     is_paused: bool,
     /// When an older upload of the same window last advanced.
     older_delivery_time: Option<Instant>,
+    /// Whether the uploads of its window have a backlog on the client's own link.
+    is_congested: bool,
     /// The plan for the next attempts.
     upload_plan: UploadPlan,
     /// The members of a split upload, until two have all extrinsics or one has failed.
@@ -130,6 +133,7 @@ impl Failover {
             is_first_attempt_unanswered: true,
             is_paused: false,
             older_delivery_time: None,
+            is_congested: false,
             upload_plan: UploadPlan::Lead,
             split_keys: Vec::new(),
             is_uploaded: false,
@@ -166,6 +170,23 @@ impl Failover {
     /// An upload is neither late nor slow while it may be waiting behind an older one that advances.
     pub(super) fn set_older_delivery_time(&mut self, time: Option<Instant>) {
         self.older_delivery_time = time;
+    }
+
+    /// While the client's link is congested at `rate` bytes per second, a package goes only to a lead. Its
+    /// upload may pause for longer, and is too slow only if it is much slower than that link.
+    pub(super) fn set_congested_rate(&mut self, rate: Option<f64>) {
+        self.is_congested = rate.is_some();
+        self.cancelled_upload_rate = self.cancelled_upload_rate.or(rate);
+    }
+
+    /// Ends the uploads that have lasted for [`SILENCE_TIMEOUT`], unless a guarantor has the package. Its
+    /// replacement, or its ancestor's, needs the link.
+    pub(super) fn abort_long_uploads(&mut self, now: Instant) {
+        let is_long = |_: &Public, attempt: &mut Attempt| {
+            !self.is_uploaded && now >= attempt.start_time + SILENCE_TIMEOUT
+        };
+        let aborted = self.attempts.extract_if(.., is_long);
+        self.pending_actions.extend(aborted.map(|(key, _)| Action::Abort(key)));
     }
 
     /// Returns the bytes that the furthest upload has yet to deliver.
@@ -215,7 +236,8 @@ impl Failover {
             Stage::Scattering => progress.count,
             _ => 0,
         };
-        let is_queued = attempt.get_queue_deadline(self.older_delivery_time) > Some(now);
+        let is_queued = attempt.get_queue_deadline(self.older_delivery_time) > Some(now)
+            || self.is_congested && now < attempt.start_time + CONGESTION_TIMEOUT;
         let slow_rate = (is_upload && !is_queued)
             .then(|| {
                 attempt.find_slow_rate(now, progress.count, self.upload_len, self.stage_timeout)
@@ -374,6 +396,7 @@ impl Failover {
         };
         Timeouts {
             older_delivery_time: self.older_delivery_time,
+            is_congested: self.is_congested,
             stage: self.stage_timeout,
             queue: self.stage_timeout.mul_f64(queue_factor),
             advancing_stage: (!is_confirmed).then_some(self.stage_timeout * 3),
@@ -393,6 +416,7 @@ impl Failover {
             return;
         }
         match std::mem::replace(&mut self.upload_plan, UploadPlan::Lead) {
+            _ if self.is_congested => {}
             UploadPlan::Copies => {
                 self.attempts.extend(keys.iter().map(|&key| (key, Attempt::new(now))));
                 self.pending_actions.extend(keys.into_iter().map(Action::StartDirect));

@@ -82,9 +82,7 @@ fn backlog_that_outlasts_the_timeout_does_not_stop_a_chain() {
     assert!(throughput.recovery_time < Duration::from_secs(8), "{throughput:.2?}");
 }
 
-/// An open bug: see `journal/flow-control.md`.
 #[test]
-#[should_panic(expected = "the link is wasted")]
 fn chain_fills_an_uplink_that_needs_eight_seconds_for_a_block() {
     check_throughput(1_000_000, 1);
 }
