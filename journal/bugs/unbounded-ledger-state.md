@@ -16,6 +16,15 @@ A review of the design found both by reading, and `crates/ledger/tests/it/backlo
 
 **Options that failed.** A bound for each core alone would be 3,075 entries, so any delay of one core's closure would soon stop its finality. With a total of 2^18, an upgrade with 28 days of history would stop new certifications after about an hour of its drain.
 
+**Figures.** Six replicas ran in one thread of the dev profile, with 680 reports per second and no network delay. The host had a load of 60 to 190, so the wall times are upper bounds, and each is the sum for all six.
+
+| 3 million reports arrive | Drain, in virtual time | Largest state | Largest snapshot | Most closed by one block | Slowest block |
+|---|---|---|---|---|---|
+| during a halt | 241 s, 782 blocks | 160,560 | 17 MB | 21,760 | 6.5 s |
+| while half of the voters seal nothing | 162 s | 1,060,800 | 110 MB | 27,880 | 7.9 s |
+
+Six real processes were also upgraded from 0.4.0 one at a time under load. Final followers of both releases had one order of 5,303 packages, with all 5,260 receipts. That load of 30 per second filled no list and reached no bound.
+
 **Cost.** Above the bound, new packages get receipts but are certified only in their turn. If slots cannot close at all, that starts after 26 minutes at 680 packages per second.
 
 **What remains.** Lying leaders, and those of 0.4.0, can list reports beyond the bound. The drain was not run on real processes.
