@@ -71,19 +71,28 @@ impl Removals {
     }
 
     /// Returns the authorizers that `new` adds to `old` with neither a value nor `"unlimited"` for one
-    /// of their limits.
+    /// of their limits. A limit that a revoked authorizer has lacked too does not count: the addition may
+    /// replace that one, and its rollup must not be left without a key.
     pub(super) fn list_incomplete_additions(
         &self,
         old: &Roster,
         new: &Roster,
     ) -> Vec<(CoreIndex, AuthorizerHash)> {
-        let mut additions = Vec::new();
+        let (mut additions, mut unneeded_names) = (Vec::new(), BTreeSet::new());
+        for core in (0..).take(old.authorizers.len()) {
+            let kept = BTreeSet::from_iter(new.iterate_authorizers(core));
+            for hash in old.iterate_authorizers(core).filter(|hash| !kept.contains(hash)) {
+                unneeded_names.extend(list_absent_limits(old.get_quota(core, hash)));
+            }
+        }
         for core in (0..).take(new.authorizers.len()) {
             let known = BTreeSet::from_iter(old.iterate_authorizers(core));
             for hash in new.iterate_authorizers(core).filter(|hash| !known.contains(hash)) {
-                let is_incomplete = (list_limits(&mut new.get_quota(core, hash)).into_iter()).any(
-                    |(name, limit)| limit.is_none() && !self.lifted_limits.contains(&(hash, name)),
-                );
+                let is_incomplete =
+                    list_absent_limits(new.get_quota(core, hash)).into_iter().any(|name| {
+                        !unneeded_names.contains(name)
+                            && !self.lifted_limits.contains(&(hash, name))
+                    });
                 additions.extend(is_incomplete.then_some((core, hash)));
             }
         }
@@ -110,6 +119,11 @@ impl Removals {
         }
         Ok(())
     }
+}
+
+fn list_absent_limits(mut quota: Quota) -> Vec<&'static str> {
+    let limits = list_limits(&mut quota).into_iter();
+    limits.filter(|(_, limit)| limit.is_none()).map(|(name, _)| name).collect()
 }
 
 fn list_limits(quota: &mut Quota) -> [(&'static str, &mut Option<NonZeroU32>); 2] {

@@ -2,7 +2,7 @@
 
 #![allow(clippy::unwrap_used, reason = "a panic fails the test")]
 
-use std::{fs, num::NonZeroU32};
+use std::{fs, mem, num::NonZeroU32};
 
 use coreguard_client::authority::{Authority, Rollup};
 use coreguard_protocol::{Quota, development};
@@ -71,5 +71,32 @@ fn further_edits_do_not_delay_a_rollup() {
             () = edit_file => {}
         }
         assert!(client.schedule().get_last_record().roster.iterate_authorizers(0).count() > 1);
+    });
+}
+
+#[test]
+fn replaced_key_is_revoked_in_the_record_that_adds_its_successor() {
+    run_with_operator(async |cluster, mut operator| {
+        let (client, records_path, state_path) = operator.prepare_process(cluster).await;
+        let mut authority =
+            Authority::open(client.clone(), operator.planner.clone(), records_path).unwrap();
+        let builder = development::get_seed(500).derive_signing_key().public();
+        let edit_file = async {
+            cluster.wait_for_slot(cluster.parameters().get_epoch_start(1) - 1).await;
+            let old_builder = mem::replace(&mut operator.state.rollups[0].builder, builder);
+            operator.state.revoked.push(old_builder.to_bytes());
+            fs::write(&state_path, operator.state.to_toml()).unwrap();
+            cluster.wait_slots(cluster.parameters().epoch_slots + 3).await;
+        };
+        tokio::select! {
+            result = authority.run(&state_path) => panic!("the authority has stopped: {result:?}"),
+            () = edit_file => {}
+        }
+        let authorizer = BuilderAuthorizer { core: 0, builder }.hash();
+        let roster = client.schedule().get_last_record().roster;
+        assert_eq!(Vec::from_iter(roster.iterate_authorizers(0)), [authorizer]);
+        for signed in client.schedule().get_records(0, usize::MAX).0 {
+            assert_eq!(signed.record.roster.iterate_authorizers(0).count(), 1);
+        }
     });
 }
