@@ -1,8 +1,10 @@
 """A rollup's blocks in a pipeline."""
 
 import asyncio
+import os
 import subprocess
 import sys
+import time
 from dataclasses import replace
 from pathlib import Path
 
@@ -13,6 +15,7 @@ from coreguard import (
     SEGMENT_SIZE,
     ChainSubmitter,
     Client,
+    Journal,
     OutcomeUnknownError,
     Program,
     ProgramFailedError,
@@ -161,3 +164,40 @@ def test_extrinsics_are_split_only_if_the_package_specifies_their_length(devnet)
         replace(package, extrinsic_data=b"a").split_extrinsics()
     with pytest.raises(ValueError, match="is no package"):
         replace(package, encoding=b"").split_extrinsics()
+
+
+async def test_cancellation_after_the_start_releases_the_journal(devnet, client, tmp_path):
+    path = tmp_path / "journal"
+    chain = ChainSubmitter(client, devnet.key, 0, journal_path=path, first_index=1)
+    entry = asyncio.create_task(chain.__aenter__())
+    await asyncio.sleep(0)
+    # The native call ends while the event loop is blocked.
+    deadline = time.monotonic() + 60
+    while chain.next_index != 1:
+        assert time.monotonic() < deadline
+    if not entry.cancel():
+        await chain.__aexit__()
+    await asyncio.wait([entry])
+    async with ChainSubmitter(client, devnet.key, 0, journal_path=path):
+        pass
+
+
+def test_forked_child_does_not_keep_the_journal_of_its_dead_parent_locked(devnet):
+    script = """
+journal = Journal("forked.journal")
+reader, writer = os.pipe()
+if child_id := os.fork():
+    os.read(reader, 1)
+    print(child_id, flush=True)
+    os.kill(os.getpid(), 9)
+os.closerange(0, 3)
+os.write(writer, b"x")
+os.read(os.pipe()[0], 1)
+"""
+    process = devnet.run_script(script)
+    assert process.returncode == -9, process.stderr
+    try:
+        with Journal(devnet.directory / "forked.journal"):
+            pass
+    finally:
+        os.kill(int(process.stdout), 9)

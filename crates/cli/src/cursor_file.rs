@@ -40,7 +40,7 @@ impl CursorFile {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
             file => read_limited(file?, 0, MAX_FILE_LEN)?,
         };
-        let text = String::from_utf8_lossy(&contents);
+        let text = String::from_utf8_lossy(&contents).replace('\u{feff}', "");
         let cursor = match text.lines().rev().find_map(|line| line.parse().ok()) {
             None if !contents.is_empty() => Some(text.parse()?),
             cursor => cursor,
@@ -62,5 +62,28 @@ impl CursorFile {
                 Ok(())
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    struct Cursor(u32);
+
+    impl FromStr for Cursor {
+        type Err = Error;
+
+        fn from_str(text: &str) -> Result<Self, Error> {
+            text.parse().map(Self).map_err(|_| Error::InvalidCursor)
+        }
+    }
+
+    #[test]
+    fn file_may_have_a_byte_order_mark_and_crlf() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("cursor");
+        std::fs::write(&path, "\u{feff}7\r\n").unwrap();
+        assert_eq!(CursorFile::open::<Cursor>(&path).unwrap().1.unwrap().0, 7);
     }
 }

@@ -1,7 +1,7 @@
 //! Files that are durable once written, and never seen half-written. Every function blocks.
 
 use std::{
-    fs::{File, Permissions},
+    fs::File,
     io::{self, ErrorKind, Read, Write},
     os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
@@ -10,6 +10,9 @@ use std::{
 use coreguard_protocol::{Network, Seed};
 use coreguard_runtime::read_limited_text;
 use tempfile::NamedTempFile;
+
+pub use crate::file_lock::take_inherited_descriptors;
+use crate::temporary_file::TemporaryFile;
 
 /// The mode of a file that anyone may read, before the umask.
 pub const PUBLIC_MODE: u32 = 0o666;
@@ -33,7 +36,7 @@ pub fn replace_file(path: &Path, contents: &[u8]) -> io::Result<()> {
 #[derive(Debug)]
 pub struct AtomicFile {
     path: PathBuf,
-    temporary_file: NamedTempFile,
+    temporary_file: TemporaryFile,
 }
 
 impl AtomicFile {
@@ -47,13 +50,12 @@ impl AtomicFile {
 
     /// Returns a handle that appends to the temporary file.
     pub fn open_writer(&self) -> io::Result<File> {
-        self.temporary_file.as_file().try_clone()
+        self.temporary_file.file.try_clone()
     }
 
     /// Atomically replaces any regular file at the path.
     pub fn commit(self) -> io::Result<()> {
-        self.temporary_file.as_file().sync_all()?;
-        self.temporary_file.persist(&self.path)?;
+        self.temporary_file.finish()?.persist(&self.path)?;
         File::open(get_directory(&self.path))?.sync_all()
     }
 }
@@ -125,15 +127,13 @@ fn get_directory(absolute_path: &Path) -> &Path {
 }
 
 /// The file permits nothing that an existing file at `path` denies.
-fn create_temporary_file(path: &Path, mode: u32) -> io::Result<NamedTempFile> {
+fn create_temporary_file(path: &Path, mode: u32) -> io::Result<TemporaryFile> {
     let mode = path.metadata().map_or(mode, |existing| mode & existing.permissions().mode());
-    (tempfile::Builder::new().permissions(Permissions::from_mode(mode)))
-        .tempfile_in(get_directory(path))
-        // The original error names the temporary file, which would confuse the caller's message.
-        .map_err(|error| match error.kind() {
-            kind @ ErrorKind::NotFound => io::Error::new(kind, "its directory does not exist"),
-            kind => kind.into(),
-        })
+    // The original error names the temporary file, which would confuse the caller's message.
+    TemporaryFile::create(get_directory(path), mode).map_err(|error| match error.kind() {
+        kind @ ErrorKind::NotFound => io::Error::new(kind, "its directory does not exist"),
+        kind => kind.into(),
+    })
 }
 
 pub(crate) fn write_temporary_file(
@@ -141,11 +141,10 @@ pub(crate) fn write_temporary_file(
     contents: &[u8],
     mode: u32,
 ) -> io::Result<NamedTempFile> {
-    let mut file = create_temporary_file(path, mode)?;
-    let direct_len = write_direct(file.as_file(), contents)?;
-    file.write_all(&contents[direct_len..])?;
-    file.as_file().sync_all()?;
-    Ok(file)
+    let mut temporary_file = create_temporary_file(path, mode)?;
+    let direct_len = write_direct(&temporary_file.file, contents)?;
+    temporary_file.file.write_all(&contents[direct_len..])?;
+    temporary_file.finish()
 }
 
 /// Writes a prefix of `contents` with direct I/O, and returns its length. The file is synced anyway,
@@ -193,6 +192,20 @@ mod tests {
         assert_eq!(std::fs::read(directory.path().join("target"))?, b"contents");
         symlink("cycle", &cycle)?;
         assert!(replace_file(&cycle, b"contents").is_err());
+        Ok(())
+    }
+
+    #[test]
+    #[cfg(target_os = "linux")]
+    fn killed_writer_leaves_no_file() -> io::Result<()> {
+        let directory = tempfile::tempdir()?;
+        let path = directory.path().join("output");
+        let output = AtomicFile::create(&path)?;
+        output.open_writer()?.write_all(b"contents")?;
+        assert_eq!(directory.path().read_dir()?.count(), 0);
+        output.commit()?;
+        assert_eq!(directory.path().read_dir()?.count(), 1);
+        assert_eq!(std::fs::read(&path)?, b"contents");
         Ok(())
     }
 

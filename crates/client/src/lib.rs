@@ -40,6 +40,7 @@ mod client;
 mod decisions;
 mod discovery;
 mod error;
+mod file_lock;
 mod file_lookup;
 pub mod files;
 mod follow;
@@ -60,6 +61,7 @@ mod sampling_scope;
 mod segments;
 mod status;
 mod submit;
+mod temporary_file;
 mod work;
 
 pub use admission::AdmissionStatus;

@@ -29,7 +29,10 @@ impl fmt::Display for Address {
 }
 
 fn decode_array<const LEN: usize>(text: &str) -> Option<[u8; LEN]> {
-    hex::decode(text.trim().trim_start_matches("0x")).ok()?.try_into().ok()
+    hex::decode(text.trim_start_matches('\u{feff}').trim().trim_start_matches("0x"))
+        .ok()?
+        .try_into()
+        .ok()
 }
 
 /// A secp256k1 key. It is parsed from 64 hexadecimal digits.
@@ -85,4 +88,16 @@ fn encode_envelope(fields: &[&dyn Encodable]) -> Vec<u8> {
     let mut bytes = vec![TRANSACTION_TYPE];
     encode_list::<_, dyn Encodable>(fields, &mut bytes);
     bytes
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn key_may_have_a_byte_order_mark_and_crlf() {
+        let [plain, saved] = ["01".repeat(32), format!("\u{feff}0x{}\r\n", "01".repeat(32))]
+            .map(|text| text.parse::<Account>().unwrap().compute_address());
+        assert_eq!(plain, saved);
+    }
 }

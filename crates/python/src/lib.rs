@@ -38,7 +38,7 @@ mod _native {
         journal::Journal,
         network::{Network, Parameters, load_secret_key, verify_receipt},
         package::{build_package, compute_file_root, is_segment_proven, split_extrinsics},
-        runtime::{receive_message, start_runtime},
+        runtime::{receive_message, start_runtime, take_inherited_descriptors},
     };
 
     #[pymodule_init]

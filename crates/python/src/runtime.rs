@@ -43,6 +43,12 @@ impl Message {
     }
 }
 
+/// Returns the descriptors of locked files, in the child of a `fork`.
+#[pyfunction]
+pub fn take_inherited_descriptors() -> Vec<i32> {
+    Vec::from_iter(coreguard_client::files::take_inherited_descriptors())
+}
+
 /// Starts the runtime. `worker_command` starts a process that loads this library.
 #[pyfunction]
 pub fn start_runtime(worker_command: Vec<OsString>) -> PyResult<()> {

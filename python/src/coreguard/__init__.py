@@ -1,5 +1,6 @@
 """The coreguard client: submit data, verify receipts, follow cores and fetch proven segments."""
 
+from . import _fork as _fork
 from ._native import (
     MAX_FILE_SIZE,
     SEGMENT_SIZE,

@@ -46,6 +46,7 @@ __all__ = [
     "receive_message",
     "split_extrinsics",
     "start_runtime",
+    "take_inherited_descriptors",
     "verify_file_receipt",
     "verify_receipt",
 ]
@@ -61,6 +62,7 @@ PUBLISH_TRANSPOSED_CODE_HASH: Final[bytes]
 SEGMENT_SIZE: Final[int]
 
 def start_runtime(worker_command: Sequence[str]) -> None: ...
+def take_inherited_descriptors() -> list[int]: ...
 def receive_message() -> Callable[[], object] | tuple[int, str]: ...
 def load_secret_key(path: str | PathLike[str]) -> bytes: ...
 def build_package(

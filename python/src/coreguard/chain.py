@@ -1,5 +1,6 @@
 """Submits the blocks of a rollup in a pipeline."""
 
+import asyncio
 from collections.abc import Callable, Generator, Sequence
 from os import PathLike
 from typing import Any, Self, TypeVar
@@ -84,11 +85,16 @@ class ChainSubmitter:
 
     async def __aenter__(self) -> Self:
         call = self._chain.start(self._key.private_bytes_raw(), self._core, self._options)
-        await _run_block_call(call, lambda: self._first_index)
+        try:
+            await _run_block_call(call, lambda: self._first_index)
+        except asyncio.CancelledError:
+            # The call may have ended before the cancellation, with the journal locked.
+            await self.__aexit__()
+            raise
         return self
 
     async def __aexit__(self, *_: object) -> None:
-        await run_call(self._chain.close())
+        await asyncio.shield(run_call(self._chain.close()))
 
     @property
     def next_index(self) -> int:

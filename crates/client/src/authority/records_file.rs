@@ -4,7 +4,7 @@
 //! from the validators.
 
 use std::{
-    fs::{self, File, TryLockError},
+    fs::{self, TryLockError},
     io,
     path::{Path, PathBuf},
     sync::Arc,
@@ -15,14 +15,14 @@ use coreguard_protocol::{Network, Schedule, ScheduleError, codec};
 use coreguard_runtime::{Pool, run_blocking};
 
 use super::AuthorityError;
-use crate::files;
+use crate::{file_lock::LockedFile, files};
 
 /// A records file that this process has locked.
 pub(super) struct RecordsFile {
     path: PathBuf,
     /// Its contents.
     pub schedule: Arc<Schedule>,
-    _lock: File,
+    _lock: LockedFile,
 }
 
 impl RecordsFile {
@@ -32,11 +32,12 @@ impl RecordsFile {
         // The file is replaced on each write, so it cannot carry the lock itself.
         let resolved_path = files::resolve_target(path).map_err(to_file_error)?;
         let lock =
-            File::create(resolved_path.with_added_extension("lock")).map_err(to_file_error)?;
-        lock.try_lock().map_err(|error| match error {
-            TryLockError::WouldBlock => AuthorityError::Locked(path.into()),
-            TryLockError::Error(source) => to_file_error(source),
-        })?;
+            LockedFile::open(&resolved_path.with_added_extension("lock")).map_err(|error| {
+                match error {
+                    TryLockError::WouldBlock => AuthorityError::Locked(path.into()),
+                    TryLockError::Error(source) => to_file_error(source),
+                }
+            })?;
         Ok(Self { path: resolved_path, schedule: read_records(network, path)?.into(), _lock: lock })
     }
 

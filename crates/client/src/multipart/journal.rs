@@ -13,7 +13,7 @@ use coreguard_protocol::{Receipt, SegmentTreeRoot};
 use parking_lot::Mutex;
 
 use super::receipt::{Extent, MAX_PART_RECEIPT_LEN};
-use crate::{JournalError, files::resolve_target};
+use crate::{JournalError, file_lock::LockedFile, files::resolve_target};
 
 const HEADER: &[u8] = b"coreguard-file-journal 1\n";
 const LENGTH_PREFIX_LEN: u64 = size_of::<u32>() as u64;
@@ -26,7 +26,7 @@ const LENGTH_PREFIX_LEN: u64 = size_of::<u32>() as u64;
 #[derive(Clone, Debug)]
 pub struct FileJournal {
     path: PathBuf,
-    pub(super) file: Arc<File>,
+    pub(super) file: Arc<LockedFile>,
     index: Arc<Mutex<Index>>,
     /// Held during a write, which `index` must not be, because the executor reads that.
     append_lock: Arc<Mutex<()>>,
@@ -44,7 +44,8 @@ impl FileJournal {
     /// Opens the journal at `path`, or creates an empty one. It blocks.
     pub fn open(path: impl Into<PathBuf>) -> Result<Self, JournalError> {
         let path = path.into();
-        let opened = open_locked(&path)
+        let opened = (resolve_target(&path).map_err(TryLockError::Error))
+            .and_then(|target| LockedFile::open(&target))
             .and_then(|file| Ok((read_index(&file, &path).map_err(TryLockError::Error)?, file)));
         match opened {
             Ok((Some(index), file)) => Ok(Self {
@@ -108,15 +109,6 @@ impl Index {
         self.extents.insert(receipt.guarantee.report.package_spec.exports_root, extent);
         self.valid_len = extent.get_end();
     }
-}
-
-fn open_locked(path: &Path) -> Result<File, TryLockError> {
-    use TryLockError::{Error, WouldBlock};
-    let (path, mut options) = (resolve_target(path).map_err(Error)?, File::options());
-    let file = options.read(true).write(true).create(true).open(path).map_err(Error)?;
-    file.try_lock()?;
-    // The previous holder of the lock may have removed the file after it was opened here.
-    if file.metadata().map_err(Error)?.nlink() == 0 { Err(WouldBlock) } else { Ok(file) }
 }
 
 /// Returns `None` if `file` is not a journal. An empty one gets its header.

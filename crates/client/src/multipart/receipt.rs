@@ -2,10 +2,13 @@
 //! then each part's own receipt. A file of one part has only that.
 
 use std::{
+    borrow::Borrow,
+    fmt::Debug,
     fs::File,
     io::{self, Read, Write},
     ops::Range,
     os::unix::fs::FileExt,
+    panic::RefUnwindSafe,
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -21,7 +24,10 @@ use futures::FutureExt;
 use jam_std_common::hash_encoded;
 
 use super::FileError;
-use crate::{Error, PackageBuilder, files::AtomicFile, is_published_file, read::get_output_len};
+use crate::{
+    Error, PackageBuilder, file_lock::LockedFile, files::AtomicFile, is_published_file,
+    read::get_output_len,
+};
 
 const MAGIC: &[u8] = b"coreguard-file-receipt";
 const FORMAT_VERSION: u8 = 1;
@@ -99,12 +105,18 @@ impl FilePart {
     }
 }
 
+/// A receipt file, or a locked journal.
+trait ReceiptSource: Borrow<File> + Debug + RefUnwindSafe + Send + Sync {}
+
+impl ReceiptSource for File {}
+impl ReceiptSource for LockedFile {}
+
 /// An open receipt of a file of any size. Only its table of parts is in memory, and the receipt of
 /// a part is read and verified when that is used. Cloning is cheap, and all other methods may block.
 #[derive(Clone, Debug)]
 pub struct FileReceipt {
     path: Arc<PathBuf>,
-    file: Arc<File>,
+    file: Arc<dyn ReceiptSource>,
     pub(super) header: Header,
     parts: Arc<[FilePart]>,
     /// Where each part's receipt starts in `file`.
@@ -126,7 +138,7 @@ impl FileReceipt {
     pub(super) fn sign(
         header: Header,
         parts: Vec<(FilePart, u64)>,
-        (path, file): (&Path, Arc<File>),
+        (path, file): (&Path, Arc<LockedFile>),
         key: &SigningKey,
     ) -> Self {
         let (parts, offsets): (Vec<_>, Vec<_>) = parts.into_iter().unzip();
@@ -310,7 +322,7 @@ impl FileReceipt {
 
     fn read_contents(&self, index: usize) -> io::Result<Vec<u8>> {
         Extent { offset: self.offsets[index], len: self.parts[index].receipt_len }
-            .read_from(&self.file)
+            .read_from((*self.file).borrow())
     }
 }
 

@@ -117,9 +117,32 @@ mod tests {
         for len in 0..=contents.len() {
             fs::write(&path, &contents[..len]).unwrap();
             Journal::open(&path).unwrap().append(build_entry(3)).unwrap();
-            let complete_count = contents[..len].matches('\n').count().saturating_sub(1);
+            let line_ends = contents.match_indices('\n').skip(1);
+            let complete_count = line_ends.filter(|&(index, _)| index <= len).count();
             let expected = [&entries[..complete_count], &[build_entry(3)]].concat();
             assert_eq!(Journal::open(&path).unwrap().list_entries(), expected);
+        }
+    }
+
+    #[test]
+    fn journal_that_another_program_has_saved_keeps_every_entry() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("journal");
+        let entries = [1, 2, 3, 4].map(build_entry);
+        let text =
+            [JournalEntry::HEADER, &entries[0].format_line(), &entries[1].format_line()].concat();
+        let crlf_text = text.replace('\n', "\r\n");
+        let padded_text = text.replace('\n', " \n") + &"\n".repeat(200);
+        let marked_text = format!("\u{feff}{text}");
+        for contents in
+            [text.trim_end(), &crlf_text, crlf_text.trim_end(), &padded_text, &marked_text]
+        {
+            fs::write(&path, contents).unwrap();
+            let journal = Journal::open(&path).unwrap();
+            assert_eq!(journal.list_entries(), entries[..2], "{contents:?}");
+            entries[2..].iter().for_each(|&entry| journal.append(entry).unwrap());
+            drop(journal);
+            assert_eq!(Journal::open(&path).unwrap().list_entries(), entries, "{contents:?}");
         }
     }
 

@@ -8,7 +8,10 @@ use std::{
 };
 
 use super::JournalError;
-use crate::files::{PUBLIC_MODE, resolve_target, write_temporary_file};
+use crate::{
+    file_lock::LockedFile,
+    files::{PUBLIC_MODE, resolve_target, write_temporary_file},
+};
 
 /// An entry of one kind of journal.
 pub(super) trait Line: Sized {
@@ -27,8 +30,9 @@ pub(super) trait Line: Sized {
 #[derive(Debug)]
 pub(super) struct JournalFile<T> {
     path: PathBuf,
-    file: File,
-    /// The length without a torn last line, whose package was never sent.
+    file: LockedFile,
+    /// The end of the last entry, before its line ending. A torn line may follow, whose package was
+    /// never sent.
     valid_len: usize,
     entries: Vec<T>,
 }
@@ -54,12 +58,12 @@ impl<T: Line> JournalFile<T> {
 
     pub fn append(&mut self, entry: T) -> Result<(), JournalError> {
         let is_first = self.valid_len == 0;
-        let text = [if is_first { T::HEADER } else { "" }, &entry.format_line()].concat();
+        let text = [if is_first { T::HEADER } else { "\n" }, &entry.format_line()].concat();
         (self.file.write_all_at(text.as_bytes(), self.valid_len as u64))
             .and_then(|()| self.file.sync_data())
             .and_then(|()| if is_first { sync_directory(&self.path) } else { Ok(()) })
             .map_err(|source| self.to_error(source))?;
-        self.valid_len += text.len();
+        self.valid_len += text.trim_end().len();
         self.entries.push(entry);
         Ok(())
     }
@@ -72,8 +76,9 @@ impl<T: Line> JournalFile<T> {
             let target = resolve_target(&self.path)?;
             let replacement = write_temporary_file(&target, text.as_bytes(), PUBLIC_MODE)?;
             // No other process may find the path unlocked.
-            replacement.as_file().try_lock()?;
-            (self.file, self.valid_len) = (replacement.persist(&target)?, text.len());
+            let file = LockedFile::new(replacement.as_file().try_clone()?)?;
+            replacement.persist(&target)?;
+            (self.file, self.valid_len) = (file, text.trim_end().len());
             self.entries.retain(&is_kept);
             sync_directory(&target)
         };
@@ -101,18 +106,12 @@ fn remove_opened_file(path: &Path, file: &File) -> io::Result<()> {
     Ok(())
 }
 
-fn read_locked(path: &Path, max_len: usize) -> Result<(File, Vec<u8>), TryLockError> {
-    use TryLockError::{Error, WouldBlock};
+fn read_locked(path: &Path, max_len: usize) -> Result<(LockedFile, Vec<u8>), TryLockError> {
+    use TryLockError::Error;
     let path = &resolve_target(path).map_err(Error)?;
-    let mut options = File::options();
-    let file = options.read(true).write(true).create(true).open(path).map_err(Error)?;
-    file.try_lock()?;
-    // The previous holder of the lock removed the file after it was opened here.
-    if file.metadata().map_err(Error)?.nlink() == 0 {
-        return Err(WouldBlock);
-    }
+    let file = LockedFile::open(path)?;
     let mut contents = Vec::new();
-    (&file).take(max_len as u64 + 1).read_to_end(&mut contents).map_err(Error)?;
+    (&*file).take(max_len as u64 + 1).read_to_end(&mut contents).map_err(Error)?;
     // The previous holder may have ended between a write and its fsync.
     if !contents.is_empty() {
         file.sync_data().and_then(|()| sync_directory(path)).map_err(Error)?;
@@ -133,7 +132,12 @@ fn parse_contents<T: Line>(contents: &[u8]) -> Option<(Vec<T>, usize)> {
     {
         return Some((Vec::new(), 0));
     }
-    let complete_lines = &text[..=text.rfind('\n')?];
-    let entries = complete_lines.strip_prefix(T::HEADER)?.lines().map(T::parse_line);
-    Some((entries.collect::<Option<_>>()?, complete_lines.len()))
+    // An entry ends with a hash of fixed length, so one that parses is complete without its line feed.
+    let (complete_lines, last_line) = text.trim_end_matches('\0').rsplit_once('\n')?;
+    let last_len = T::parse_line(last_line.trim()).map_or(0, |_| last_line.len());
+    let valid_text = text[..complete_lines.len() + 1 + last_len].trim_end();
+    let lines = valid_text.trim_start_matches('\u{feff}').lines().map(str::trim);
+    let mut lines = lines.filter(|line| !line.is_empty());
+    lines.next().filter(|&line| line == T::HEADER.trim_end())?;
+    Some((lines.map(T::parse_line).collect::<Option<_>>()?, valid_text.len()))
 }
