@@ -235,7 +235,8 @@ impl ArchiveWriter {
     /// just before the write of the progress. An unreadable record does not show that.
     async fn check_last_batch(&mut self) -> Result<(), Error> {
         let Range { start, end } = self.progress.indices;
-        if start >= end || self.progress.lost.contains(&(end - 1)) {
+        let ArchiveProgress { pending, lost, .. } = &self.progress;
+        if start >= end || [pending, lost].iter().any(|indices| indices.contains(&(end - 1))) {
             return Ok(());
         }
         match self.client.get_archive()?.load_record((self.core, end - 1)).await {
@@ -416,7 +417,7 @@ impl ArchiveWriter {
         self.progress.selection.has_event(event)
     }
 
-    /// Writes the record of each of the `proven` events.
+    /// Writes the record of each of the `proven` events, unless a retry may still find its report.
     async fn copy_events(&mut self, proven: ProvenEvents) -> Result<Batch, Error> {
         let ProvenEvents { page, head, keys, proofs } = proven;
         let (client, core, indices) = (&self.client.clone(), self.core, page.range.get_indices());
@@ -436,9 +437,14 @@ impl ArchiveWriter {
             let guarantee = guarantees.get(&event.entry).filter(|_| is_selected);
             let guarantee = guarantee.map(|guarantee| guarantee.guarantee().clone());
             let record = EventRecord { head: head.clone(), keys_hash, proof, previous, guarantee };
+            let is_retained = event.entry.anchor_slot >= page.header.retained_start;
             async move {
-                // Even a damaged record may have the last copy of its report.
                 if is_selected && record.guarantee.is_none() {
+                    // The put could replace the complete record that another writer is about to store.
+                    if is_retained {
+                        return Ok(());
+                    }
+                    // Even a damaged record may have the last copy of its report.
                     match archive.load_record((core, index)).await {
                         Err(ArchiveError::Missing(_)) | Ok(EventRecord { guarantee: None, .. }) => {
                         }
