@@ -221,11 +221,31 @@ mod tests {
         transfers[0].set_remaining_len(LEN / 2);
         assert_eq!((list_admitted(), window.is_link_busy()), ([true, false, false, false], true));
         transfers[0].set_remaining_len(0);
-        assert_eq!((list_admitted(), window.is_link_busy()), ([true, true, true, false], false));
+        assert_eq!((list_admitted(), window.is_link_busy()), ([true, true, true, false], true));
         sleep(RATE_INTERVAL).await;
         assert_eq!(list_admitted(), [true, true, false, false]);
         transfers[0].set_remaining_len(LEN);
         assert_eq!(list_admitted(), [true, false, false, false]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_a_lasting_backlog_that_advances_is_congestion() {
+        let window = TransferWindow::default();
+        let get_state = || (window.is_link_busy(), window.get_congested_rate());
+        window.add_transfer(LEN).set_remaining_len(0);
+        assert_eq!(get_state(), (false, None));
+        let transfer = window.add_transfer(10 * LEN);
+        for (remaining_count, rate) in [(9, None), (8, None), (7, Some(LEN as f64))] {
+            sleep(RATE_INTERVAL).await;
+            transfer.set_remaining_len(remaining_count * LEN);
+            assert_eq!(get_state(), (true, rate));
+        }
+        sleep(CONGESTION_TIMEOUT).await;
+        assert_eq!(get_state(), (false, None));
+        transfer.set_remaining_len(6 * LEN);
+        assert_eq!(get_state(), (true, None));
+        transfer.set_remaining_len(0);
+        assert_eq!(get_state(), (false, None));
     }
 
     #[tokio::test(start_paused = true)]
