@@ -20,7 +20,7 @@ A review of the design found both by reading, and `crates/ledger/tests/it/backlo
 
 | 3 million reports arrive | Drain, in virtual time | Largest state | Largest snapshot | Most closed by one block | Slowest block |
 |---|---|---|---|---|---|
-| during a halt | 241 s, 782 blocks | 160,560 | 17 MB | 21,760 | 6.5 s |
+| during a halt | 241 s, 782 blocks | 160,560 | 17 MB | 21,760 | 2.6 s, and 6.5 s in a busier run |
 | while half of the voters seal nothing | 162 s | 1,060,800 | 110 MB | 27,880 | 7.9 s |
 
 Six real processes were also upgraded from 0.4.0 one at a time under load. Final followers of both releases had one order of 5,303 packages, with all 5,260 receipts. That load of 30 per second filled no list and reached no bound.
