@@ -5,7 +5,9 @@ use coreguard_protocol::{CoreIndex, PackageError, Refusal, Slot, WorkReportHash}
 use jam_std_common::NodeError;
 use jsonrpsee::types::{
     ErrorObjectOwned,
-    error::{INVALID_PARAMS_CODE, INVALID_REQUEST_CODE, SERVER_IS_BUSY_CODE},
+    error::{
+        INVALID_PARAMS_CODE, INVALID_REQUEST_CODE, OVERSIZED_RESPONSE_CODE, SERVER_IS_BUSY_CODE,
+    },
 };
 use serde::Serialize;
 
@@ -38,6 +40,12 @@ pub enum Error {
     UnknownSlot(Slot),
     #[error("the limit of {limit} {quantity} is reached; retry later")]
     Busy { quantity: &'static str, limit: usize },
+    #[error(
+        "the call has not ended within the time limit of its HTTP request; a submission continues, so retry"
+    )]
+    RequestTimeout,
+    #[error("the call has run, but the responses of its batch exceed {0} bytes; send it alone")]
+    OversizedBatch(usize),
     #[error("the work report is unavailable")]
     ReportUnavailable(WorkReportHash),
     #[error("the segments are unavailable: {0}")]
@@ -112,7 +120,8 @@ impl From<Error> for ErrorObjectOwned {
             | Error::InvalidStart(_)
             | Error::UnknownCore { .. } => (INVALID_PARAMS_CODE, None),
             Error::MissingId => (INVALID_REQUEST_CODE, None),
-            Error::Busy { .. } => (SERVER_IS_BUSY_CODE, None),
+            Error::Busy { .. } | Error::RequestTimeout => (SERVER_IS_BUSY_CODE, None),
+            Error::OversizedBatch(_) => (OVERSIZED_RESPONSE_CODE, None),
             Error::BundleUnavailable(error)
             | Error::SegmentsUnavailable(error)
             | Error::Client(error)

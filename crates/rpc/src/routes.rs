@@ -13,16 +13,16 @@ use jsonrpsee::{
     server::{HttpBody, HttpResponse, ws::is_upgrade_request},
     types::Id,
 };
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout_at};
 use tower::{Service, ServiceExt};
 
 use crate::{
     backend::Backend,
-    limits::{Account, receive_body},
+    limits::{Account, Deadline, receive_body},
     origin::{check_host, check_origin},
 };
 
-/// Outlasts the slowest call, and ends an upload that is too slow.
+/// Outlasts a submission or a read, and ends an upload that is too slow.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(150);
 const PLAIN_TEXT: &str = "text/plain; charset=utf-8";
 const JAVASCRIPT: &str = "text/javascript";
@@ -67,7 +67,7 @@ impl Router {
             return build_response(StatusCode::FORBIDDEN, PLAIN_TEXT, format!("{error}\n"));
         }
         if is_call {
-            return timeout(REQUEST_TIMEOUT, run_call(request, &account, rpc_service)).await?;
+            return run_call(request, &account, rpc_service).await;
         }
         match request.uri().path() {
             "/health" => build_response(StatusCode::OK, PLAIN_TEXT, "ok\n"),
@@ -97,8 +97,13 @@ async fn run_call(
     account: &Arc<Account>,
     rpc_service: impl Service<Request<HttpBody>, Response = HttpResponse, Error = BoxError>,
 ) -> Result<HttpResponse, BoxError> {
-    let (parts, body) = request.into_parts();
-    let received = receive_body(account, body).await?;
+    let (deadline, is_upgrade) = (Instant::now() + REQUEST_TIMEOUT, is_upgrade_request(&request));
+    let (mut parts, body) = request.into_parts();
+    // Every call of a WebSocket gets the extensions of its upgrade request.
+    if !is_upgrade {
+        parts.extensions.insert(Deadline(deadline));
+    }
+    let received = timeout_at(deadline, receive_body(account, body)).await??;
     match received {
         Ok(body) => rpc_service.oneshot(Request::from_parts(parts, body.into())).await,
         Err(error) => {

@@ -1,6 +1,9 @@
 //! Submissions that came through RPC. They outlive their calls; the client does the failover.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{
+    collections::VecDeque,
+    sync::{Arc, Weak},
+};
 
 use bytes::Bytes;
 use coreguard_client::{
@@ -69,7 +72,12 @@ impl PackageState {
     }
 }
 
-type Entry = (WorkPackageHash, watch::Receiver<PackageState>);
+struct Entry {
+    hash: WorkPackageHash,
+    /// It exists while the submission runs.
+    package: Weak<SignedPackage>,
+    states: watch::Receiver<PackageState>,
+}
 
 /// The latest submissions, oldest first.
 #[derive(Clone)]
@@ -89,20 +97,42 @@ impl Submissions {
     /// Returns the submission of `hash` that has come furthest, and the newest of several.
     pub fn find(&self, hash: WorkPackageHash) -> Option<watch::Receiver<PackageState>> {
         let entries = self.entries.lock();
-        let states = entries.iter().filter(|entry| entry.0 == hash).map(|(_, state)| state);
+        let states = entries.iter().filter(|entry| entry.hash == hash).map(|entry| &entry.states);
         states.max_by_key(|state| state.borrow().get_rank()).cloned()
     }
 
-    fn insert(&self, hash: WorkPackageHash) -> Result<watch::Sender<PackageState>, Error> {
+    /// Returns a running submission of the same bytes. The hash alone would also match one with a false
+    /// core or false extrinsics.
+    fn find_running(
+        &self,
+        hash: WorkPackageHash,
+        package: &SignedPackage,
+    ) -> Option<watch::Receiver<PackageState>> {
+        let running = Vec::from_iter(
+            (self.entries.lock().iter())
+                .filter(|entry| entry.hash == hash && !entry.states.borrow().is_final())
+                .filter_map(|entry| Some((entry.package.upgrade()?, entry.states.clone()))),
+        );
+        let is_same = |other: &SignedPackage| {
+            other.core == package.core && other.extrinsics == package.extrinsics
+        };
+        running.into_iter().find(|(other, _)| is_same(other)).map(|(_, states)| states)
+    }
+
+    fn insert(
+        &self,
+        hash: WorkPackageHash,
+        package: &Arc<SignedPackage>,
+    ) -> Result<watch::Sender<PackageState>, Error> {
         let mut entries = self.entries.lock();
         if entries.len() == MAX_SUBMISSION_COUNT {
-            let index = (entries.iter().position(|(_, state)| state.borrow().is_final())).ok_or(
+            let index = (entries.iter().position(|entry| entry.states.borrow().is_final())).ok_or(
                 Error::Busy { quantity: "running submissions", limit: MAX_SUBMISSION_COUNT },
             )?;
             entries.remove(index);
         }
-        let (sender, receiver) = watch::channel(PackageState::Submitting);
-        entries.push_back((hash, receiver));
+        let (sender, states) = watch::channel(PackageState::Submitting);
+        entries.push_back(Entry { hash, package: Arc::downgrade(package), states });
         Ok(sender)
     }
 
@@ -223,7 +253,7 @@ impl Upload {
 }
 
 impl Backend {
-    /// Starts a submission, and returns its first state for which `select` gives a value.
+    /// Starts or joins a submission, and returns its first state for which `select` gives a value.
     pub async fn submit_until<T>(
         &self,
         call: &Call,
@@ -249,9 +279,13 @@ impl Backend {
         Upload { package, extrinsics, retained_len }: Upload,
     ) -> Result<watch::Receiver<PackageState>, Error> {
         self.check_core(core)?;
-        let permit = call.reserve_submission(retained_len)?;
         let client = self.get_client().await?.clone();
-        let sender = self.submissions.insert(package.hash())?;
+        let signed = Arc::new(SignedPackage::new(core, &package, extrinsics));
+        if let Some(states) = self.submissions.find_running(package.hash(), &signed) {
+            return Ok(states);
+        }
+        let permit = call.reserve_submission(retained_len)?;
+        let sender = self.submissions.insert(package.hash(), &signed)?;
         let (receiver, event_sender) = (sender.subscribe(), sender.clone());
         let on_event = move |event: SubmitEvent<'_>| {
             event_sender.send_if_modified(|state| apply_event(state, event.kind));
@@ -264,7 +298,7 @@ impl Backend {
                 Vec::from_iter(package.list_dependencies().into_iter().filter_map(|key| {
                     if let GuaranteeKey::Package(hash) = key { Some(hash) } else { None }
                 }));
-            let package = SignedPackage::new(core, &package, extrinsics);
+            let package = signed;
             let submit = async {
                 // The check runs the package's program here, so a caller without an authorized key
                 // gets it only after a receipt.

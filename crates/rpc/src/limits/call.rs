@@ -2,9 +2,10 @@
 
 use std::{future::ready, sync::Arc};
 
+use futures::FutureExt;
 use jsonrpsee::{
     Extensions, MethodResponse,
-    core::middleware::{Batch, BatchEntry, BatchEntryErr, Notification, RpcServiceT},
+    core::middleware::{Batch, BatchEntry, Notification, RpcServiceT},
     types::{Id, Request},
 };
 use parking_lot::Mutex;
@@ -12,6 +13,7 @@ use tokio::sync::OnceCell;
 
 use super::{
     Account, MAX_MESSAGE_LEN, Reservation, RunningCalls, SUBMISSIONS, UnsentResponses,
+    batch::{run_batch, run_method},
     running_calls::RunningCall,
 };
 use crate::{error::Error, submissions::MAX_SUBMISSION_COUNT};
@@ -69,7 +71,6 @@ impl<S> Admission<S> {
     fn admit(&self, requests: &mut [&mut Request]) -> Result<(Arc<Call>, RunningCall), Error> {
         let len = requests.iter().map(|request| measure_request(request)).sum();
         let running_call = self.calls.start_call(&self.account, len)?;
-        requests.iter().try_for_each(|_| self.account.admit_call())?;
         let call = Arc::new(Call {
             account: self.account.clone(),
             is_batch: requests.len() > 1,
@@ -89,18 +90,15 @@ fn measure_request(request: &Request) -> usize {
 
 /// Runs an admitted call, and keeps its memory reserved until its response is sent.
 async fn run_call(
-    admission: Result<
-        ((Arc<Call>, RunningCall), impl Future<Output = MethodResponse>),
-        MethodResponse,
-    >,
+    admission: Option<(Arc<Call>, RunningCall)>,
+    method: impl Future<Output = MethodResponse>,
     responses: UnsentResponses,
 ) -> MethodResponse {
-    let (call, response) = match admission {
-        Ok(((call, _running_call), method)) => (call, method.await),
-        Err(refusal) => return refusal,
-    };
+    let response = method.await;
     // A subscription has sent its own response by now.
-    if response.is_method_call() || response.is_batch() {
+    if let Some((call, _running_call)) = admission
+        && (response.is_method_call() || response.is_batch())
+    {
         let reservations = std::mem::take(&mut *call.reservations.lock());
         responses.push(response.as_json().get().len(), reservations);
     }
@@ -109,7 +107,7 @@ async fn run_call(
 
 impl<S> RpcServiceT for Admission<S>
 where
-    S: RpcServiceT<MethodResponse = MethodResponse, BatchResponse = MethodResponse>,
+    S: RpcServiceT<MethodResponse = MethodResponse> + Clone + Send + Sync + 'static,
 {
     type MethodResponse = MethodResponse;
     type BatchResponse = MethodResponse;
@@ -119,30 +117,28 @@ where
         &self,
         mut request: Request<'a>,
     ) -> impl Future<Output = MethodResponse> + Send + 'a {
-        let admission = match self.admit(&mut [&mut request]) {
-            Ok(call) => Ok((call, self.service.call(request))),
-            Err(error) => Err(MethodResponse::error(request.id, error)),
-        };
-        run_call(admission, self.responses.clone())
+        match self.admit(&mut [&mut request]) {
+            Ok(admission) => {
+                let method = run_method(self.service.clone(), self.account.clone(), request);
+                run_call(Some(admission), method, self.responses.clone()).left_future()
+            }
+            Err(error) => ready(MethodResponse::error(request.id, error)).right_future(),
+        }
     }
 
     fn batch<'a>(&self, mut batch: Batch<'a>) -> impl Future<Output = MethodResponse> + Send + 'a {
-        for entry in
-            batch.iter_mut().filter(|entry| matches!(entry, Ok(BatchEntry::Notification(_))))
-        {
-            *entry = Err(BatchEntryErr::new(Id::Null, Error::MissingId.into()));
-        }
         let mut requests: Vec<_> = (batch.iter_mut())
             .filter_map(|entry| match entry {
                 Ok(BatchEntry::Call(request)) => Some(request),
                 _ => None,
             })
             .collect();
-        let admission = match self.admit(&mut requests) {
-            Ok(call) => Ok((call, self.service.batch(batch))),
-            Err(error) => Err(MethodResponse::error(Id::Null, error)),
+        let (admission, refusal) = match self.admit(&mut requests) {
+            Ok(admission) => (Some(admission), None),
+            Err(error) => (None, Some(error.into())),
         };
-        run_call(admission, self.responses.clone())
+        let methods = run_batch(self.service.clone(), self.account.clone(), batch, refusal);
+        run_call(admission, methods, self.responses.clone())
     }
 
     /// Every method has a result or an error that its caller needs, so a notification is refused.

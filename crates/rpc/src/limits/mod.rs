@@ -3,6 +3,7 @@
 //! A client is a remote host, or one connection from this host, where the clients of a tunnel or
 //! proxy share an address.
 
+mod batch;
 mod body;
 mod call;
 mod running_calls;
@@ -28,6 +29,7 @@ use tokio::{
 };
 
 pub use self::{
+    batch::Deadline,
     body::{discard_input, receive_body, wait_for_eviction},
     call::{Admission, Call},
     running_calls::RunningCalls,

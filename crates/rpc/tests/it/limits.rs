@@ -1,15 +1,18 @@
 //! One client cannot use up what all share.
 
-use std::time::Duration;
+use std::{iter::repeat_n, time::Duration};
 
-use coreguard_client::Client;
+use coreguard_client::{Client, SignedPackage};
 use coreguard_node::RpcSettings;
 use coreguard_protocol::{Parameters, SEGMENT_LEN, SegmentTreeRoot};
 use coreguard_rpc::Server;
 use futures::future::{join_all, try_join_all};
 use jam_std_common::RpcClient;
 use jam_types::AnyBytes;
-use jsonrpsee::{types::error::SERVER_IS_BUSY_CODE, ws_client::WsClientBuilder};
+use jsonrpsee::{
+    types::error::{OVERSIZED_RESPONSE_CODE, SERVER_IS_BUSY_CODE},
+    ws_client::WsClientBuilder,
+};
 use serde_json::{Value, json};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -196,5 +199,75 @@ async fn call_without_an_id_is_refused_also_in_a_batch() {
     for message in [notification.clone(), json!([notification])] {
         stream.write_all(&encode_frame(&format!("{:200}", message.to_string()))).await.unwrap();
         read_until(&mut stream, "the call has no valid id").await;
+    }
+}
+
+/// Sends `calls` as one batch over HTTP, and returns the error code of each in the order of their IDs.
+async fn send_batch(server: &Server, mut calls: Vec<Value>) -> Vec<Value> {
+    calls.iter_mut().enumerate().for_each(|(id, call)| call["id"] = id.into());
+    let body = Value::from(calls).to_string();
+    let request = format!(
+        "POST / HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\
+         Content-Type: application/json\r\nContent-Length: {}\r\n\r\n{body}",
+        body.len()
+    );
+    let responses: Vec<Value> =
+        serde_json::from_str(&send_request(server, &request).await.1).expect("it is an array");
+    assert!(responses.iter().enumerate().all(|(id, response)| response["id"] == id));
+    responses.iter().map(|response| response["error"]["code"].clone()).collect()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn oversized_batch_loses_only_the_result_that_does_not_fit() {
+    let test = TestNetwork::start(build_parameters()).await;
+    let read =
+        build_call("fetchSegments", json!([publish_segment(&test).await, FULL_READ_INDICES[..]]));
+    let small = build_call("syncState", json!([]));
+    let codes = send_batch(&test.servers[0], vec![small.clone(), read.clone(), read, small]).await;
+    assert_eq!(Value::from(codes), json!([null, null, OVERSIZED_RESPONSE_CODE, null]));
+}
+
+#[tokio::test]
+async fn batch_over_the_call_rate_runs_its_first_call_and_answers_every_id() {
+    let test = TestNetwork::start_first(build_parameters(), 1).await;
+    let settings = RpcSettings {
+        listen_address: Some(ANY_ADDRESS),
+        max_calls_per_second: 2.try_into().unwrap(),
+        ..Default::default()
+    };
+    let server =
+        Server::start(test.nodes[0].clone(), test.directory.path().into(), settings).unwrap();
+    let codes = send_batch(&server, vec![build_call("syncState", json!([])); 16]).await;
+    assert_eq!((codes.len(), &codes[0]), (16, &Value::Null));
+    assert!(codes.contains(&SERVER_IS_BUSY_CODE.into()));
+}
+
+/// Only one validator runs, so no submission ends. The server has 256 permits.
+#[tokio::test(flavor = "multi_thread")]
+async fn retries_of_one_package_leave_submissions_for_another() {
+    let test = TestNetwork::start_first(build_parameters(), 1).await;
+    let settings = RpcSettings {
+        listen_address: Some(ANY_ADDRESS),
+        max_calls_per_second: 100_000.try_into().unwrap(),
+        ..Default::default()
+    };
+    let server =
+        Server::start(test.nodes[0].clone(), test.directory.path().into(), settings).unwrap();
+    let [retried, other] =
+        [1, 2].map(|len| test.sign_package(0, &build_file(len), &get_builder_key()));
+    let encode_call = |package: &SignedPackage| {
+        let params = json!([0, AnyBytes(package.encoded.clone()), encode_extrinsics(package)]);
+        encode_frame(&build_call("coreguard_submitAndWait", params).to_string())
+    };
+    let mut streams = Vec::new();
+    for frames in repeat_n(encode_call(&retried).repeat(30), 10).chain([encode_call(&other)]) {
+        let mut stream = open_websocket(&server).await;
+        let last = format!("{:200}", build_call("syncState", json!([])).to_string());
+        stream.write_all(&[frames, encode_frame(&last)].concat()).await.unwrap();
+        let mut start = [0; 64];
+        stream.read_exact(&mut start).await.unwrap();
+        let message = String::from_utf8_lossy(&start);
+        assert!(message.contains("result"), "{message}");
+        streams.push(stream);
     }
 }
