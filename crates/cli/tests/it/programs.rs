@@ -188,3 +188,17 @@ fn killed_workers_sign_nothing_and_the_validators_go_on() {
     let report = workspace.run_json(&format!("{submit} --program hello.jam"));
     assert_eq!(report["results"], json!(["Ok"]));
 }
+
+#[test]
+fn run_names_a_file_size_limit_that_is_too_low() {
+    let workspace = Workspace::new();
+    copy_programs(&workspace);
+    let script = r#"ulimit -f 1024; exec "$0" run --program "$1""#;
+    let mut command = std::process::Command::new("sh");
+    command
+        .args(["-c", script, env!("CARGO_BIN_EXE_coreguard")])
+        .arg(workspace.get_path("hello.jam"));
+    let output = command.output().unwrap();
+    let message = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.code() == Some(1) && message.contains("ulimit -f"), "{output:?}");
+}

@@ -11,7 +11,10 @@ use std::{
 };
 
 use memmap2::{Mmap, MmapOptions};
-use rustix::fs::{MemfdFlags, memfd_create};
+use rustix::{
+    fs::{MemfdFlags, memfd_create},
+    process::{Resource, getrlimit},
+};
 
 use super::PROCESS_NAME;
 
@@ -30,12 +33,19 @@ pub struct SharedMemory {
 impl SharedMemory {
     /// The exports take memory only once they are written.
     pub fn new(bundle: &[u8]) -> io::Result<Self> {
+        // The limit also applies to a memory file, and SIGXFSZ would end this process.
+        let file_len = BUNDLE_OFFSET + bundle.len() as u64;
+        if let Some(limit) = getrlimit(Resource::Fsize).current.filter(|&limit| limit < file_len) {
+            return Err(io::Error::other(format!(
+                "its memory file needs {file_len} bytes, but the file size limit (ulimit -f) is {limit} bytes"
+            )));
+        }
         let file = match SPARE_FILE.lock().ok().and_then(|mut spare| spare.take()) {
             Some(file) => file,
             None => memfd_create(PROCESS_NAME, MemfdFlags::CLOEXEC)?.into(),
         };
         // This also discards the rest of a longer bundle.
-        file.set_len(BUNDLE_OFFSET + bundle.len() as u64)?;
+        file.set_len(file_len)?;
         file.write_all_at(bundle, BUNDLE_OFFSET)?;
         Ok(Self { file })
     }
