@@ -3,14 +3,14 @@
 //! A search waits for the last known roster, which has stopped if the page is old. So the rosters of
 //! several pages are asked concurrently. See `journal/bugs/long-schedule-takes-minutes.md`.
 
-use std::sync::Arc;
+use std::{collections::VecDeque, sync::Arc};
 
 use bytes::Bytes;
-use coreguard_protocol::{Hash, PeerDetails, Schedule, messages::ScheduleRequest};
+use coreguard_protocol::{Hash, PeerDetails, PeerId, Schedule, messages::ScheduleRequest};
 use coreguard_runtime::{Pool, run_blocking};
 use futures::future::{join, join_all};
 use parking_lot::Mutex;
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, timeout};
 
 use crate::{
     Recovery, ScheduleFetcher,
@@ -26,6 +26,7 @@ const MAX_PAGE_COUNT: usize = 16;
 struct FollowingPage {
     request: ScheduleRequest,
     bytes: Bytes,
+    sender_id: PeerId,
     before: Arc<Schedule>,
     after: Arc<Schedule>,
 }
@@ -42,12 +43,13 @@ impl Recovery {
         bootstrap_peers: &[PeerDetails],
     ) {
         // With `needs_known_signers`, only a bootstrap peer may supply records of unknown signers.
-        let mut senders = inserted.senders.iter();
-        let sender = senders.find(|sender| contains_peer(bootstrap_peers, sender));
-        let sender = sender.unwrap_or(&inserted.senders[0]);
-        let pages = fetch_pages(fetcher, sender, inserted.request, head).await;
-        let mut witnesses = [&inserted.senders, bootstrap_peers].concat();
-        witnesses.retain(|peer| peer.id != sender.id);
+        let (mut senders, others): (Vec<_>, Vec<_>) =
+            inserted.senders.iter().partition(|sender| contains_peer(bootstrap_peers, sender));
+        if senders.is_empty() || !fetcher.needs_known_signers {
+            senders.extend(others);
+        }
+        let pages = fetch_pages(fetcher, &senders, inserted.request, head).await;
+        let witnesses = [&inserted.senders, bootstrap_peers].concat();
         // The newest roster is the likeliest to run, so its dials must not wait behind the others.
         let checks = pages.iter().rev().map(async |page| {
             head.has_known_signers || !self.is_contradicted(fetcher, page, &witnesses).await
@@ -79,7 +81,7 @@ impl Recovery {
         let peers = fetcher.list_other_peers(&page.before.get_last_record().roster.validators);
         let requests = join(
             self.ask_sample(peers, WIDE_SAMPLE_SIZE, ask),
-            join_all(witnesses.iter().cloned().map(ask)),
+            join_all(witnesses.iter().filter(|peer| peer.id != page.sender_id).cloned().map(ask)),
         );
         let _ = timeout(WIDE_SAMPLE_TIMEOUT, requests).await;
         let replies = std::mem::take(&mut *other_replies.lock());
@@ -91,35 +93,43 @@ impl Recovery {
     }
 }
 
-/// Returns the pages that `sender` supplies within `PAGE_TIMEOUT` for the missing epochs of `request`.
+/// Returns pages for the missing epochs of `request`. The `senders` take turns, and each has
+/// `PAGE_TIMEOUT` in all, so that one that withholds, delays or shortens its pages costs only that time
+/// and its turns.
 async fn fetch_pages(
     fetcher: &ScheduleFetcher,
-    sender: &PeerDetails,
+    senders: &[&PeerDetails],
     request: ScheduleRequest,
     head: &VerifiedHead,
 ) -> Vec<FollowingPage> {
-    let (deadline, epochs) =
-        (Instant::now() + PAGE_TIMEOUT, request.first_epoch..request.end_epoch);
+    let epochs = request.first_epoch..request.end_epoch;
+    let mut senders = VecDeque::from_iter(senders.iter().map(|&sender| (sender, PAGE_TIMEOUT)));
     let (mut schedule, mut pages) = (fetcher.schedule.clone(), Vec::new());
     while pages.len() < MAX_PAGE_COUNT
         && let Some(request) = schedule.find_missing(epochs.clone())
         && request.first_epoch < head.header.schedule_end_epoch
-        && let Ok(Ok(bytes)) = timeout_at(deadline, fetcher.request_page(sender, request)).await
+        && let Some((sender, remaining_time)) = senders.pop_front()
     {
-        let hashes = head.record_hashes.clone();
+        let start_time = Instant::now();
+        let Ok(Ok(bytes)) = timeout(remaining_time, fetcher.request_page(sender, request)).await
+        else {
+            continue;
+        };
+        let remaining_time = remaining_time.saturating_sub(start_time.elapsed());
+        let (hashes, known, sender_id) = (head.record_hashes.clone(), schedule.clone(), sender.id);
         let verify = move || {
             // Concurrent searches extend the fetcher's schedule, so the comparison needs a copy.
-            let [before, after] = [(); 2].map(|()| Arc::new(Schedule::clone(&schedule)));
+            let [before, after] = [(); 2].map(|()| Arc::new(Schedule::clone(&known)));
             let is_final = |hash: &Hash| hashes.contains(hash);
             let _ = after.insert_final_records(&request, &bytes, &is_final);
-            FollowingPage { request, bytes, before, after }
+            FollowingPage { request, bytes, sender_id, before, after }
         };
         let page = run_blocking(Pool::Short, verify).await;
-        if page.after.find_missing(epochs.clone()) == Some(request) {
-            break;
+        if page.after.find_missing(epochs.clone()) != Some(request) {
+            schedule = page.after.clone();
+            pages.push(page);
+            senders.push_back((sender, remaining_time));
         }
-        schedule = page.after.clone();
-        pages.push(page);
     }
     pages
 }

@@ -115,6 +115,17 @@ fn serve_records(
     schedule: Schedule,
     head: Option<CertifiedHeader>,
 ) {
+    serve_short_pages(cluster, host, schedule, head, u32::MAX);
+}
+
+/// As [`serve_records`], with at most `max_epoch_count` epochs in a page.
+fn serve_short_pages(
+    cluster: &mut Cluster,
+    host: HostIndex,
+    schedule: Schedule,
+    head: Option<CertifiedHeader>,
+    max_epoch_count: u32,
+) {
     let endpoint = cluster.impersonate(host);
     let create_reply = move |kind, request: &[u8]| match kind {
         kind::GET_NODE_STATUS => Some(codec::encode(&NodeStatus {
@@ -123,7 +134,13 @@ fn serve_records(
             first_signable_anchor: None,
             first_synced_anchor: Slot::MAX,
         })),
-        kind::GET_SCHEDULE_RANGE => Some(schedule.encode_page(&codec::decode(request).ok()?)),
+        kind::GET_SCHEDULE_RANGE => {
+            let mut request: coreguard_protocol::messages::ScheduleRequest =
+                codec::decode(request).ok()?;
+            request.end_epoch =
+                request.end_epoch.min(request.first_epoch.saturating_add(max_epoch_count));
+            Some(schedule.encode_page(&request))
+        }
         kind::LEDGER => {
             let Request::Read(Read { query, .. }) = codec::decode(request).ok()? else {
                 return None;
@@ -335,6 +352,29 @@ fn client_waits_only_twice_for_the_stopped_rosters_of_twenty_pages() {
         // Each of two rounds takes 7 s, and the search for a further record 5 s.
         assert!(start.elapsed().as_secs() < 25, "the fetch took {:?}", start.elapsed());
     });
+}
+
+#[test]
+fn sender_that_withholds_records_delays_a_long_schedule_by_seconds() {
+    for liar in 0..3 {
+        run_with(build_config(6), async |cluster| {
+            cluster.kill(0..6);
+            let past = Schedule::clone(&cluster.schedule);
+            append_turnover(&past);
+            let schedule = appoint_head_signers(&past, 0);
+            for host in 0..3 {
+                let (head, count) =
+                    (forge_head(&schedule), if host == liar { 1 } else { u32::MAX });
+                serve_short_pages(cluster, host, schedule.clone(), Some(head), count);
+            }
+            cluster.hosts[0].settings.bootstrap_peers = Vec::from_iter((0..3).map(get_peer));
+            let client = cluster.create_client();
+            let fetch =
+                tokio::time::timeout(std::time::Duration::from_secs(40), client.fetch_schedule());
+            fetch.await.unwrap().unwrap();
+            assert_eq!(client.schedule().end_epoch(), schedule.end_epoch());
+        });
+    }
 }
 
 /// The liar is the only source of the first pages. Three correct validators join the roster before its fork.
