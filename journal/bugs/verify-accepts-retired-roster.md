@@ -16,4 +16,6 @@ An independent tester of the builder's tools found it, with `receipts/test_verif
 
 **Cost.** After the first record has ended, `verify` sends a request unless `--records` covers the present. Without a connection it first waits for that timeout.
 
-**What remains.** The libraries' `verify_receipt` checks only signatures and records. A verifier that reaches nobody but the retired validators cannot learn that they are retired.
+**The libraries.** `Client::verify_receipt`, in Rust and Python, checked only signatures and records. It now shares `RosterState` and `confirm_report` with the command, and fails with `DeniedReceipt`. `receipt_that_only_retired_validators_know_does_not_verify` in the simulation fails without that. Reads and resumptions take the caller's own receipt, and must work with only R validators, so they use `verify_receipt_signatures`.
+
+**What remains.** A verifier that reaches nobody but the retired validators cannot learn that they are retired.

@@ -196,6 +196,11 @@ fn is_stdout_closed(stdout: impl AsFd) -> Result<bool> {
     has_event(stdout, PollFlags::ERR)
 }
 
+/// As [`is_stdout_closed`], but also for a socket that its reader has closed after reading everything.
+pub fn has_reader_left(stdout: impl AsFd) -> Result<bool> {
+    Ok(is_stdout_closed(&stdout)? || has_event(&stdout, PollFlags::HUP)?)
+}
+
 fn has_event(stdout: impl AsFd, event: PollFlags) -> Result<bool> {
     let mut descriptors = [PollFd::new(&stdout, event)];
     poll(&mut descriptors, Some(&Timespec::default()))?;

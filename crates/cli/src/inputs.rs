@@ -146,6 +146,12 @@ impl PackageArgs {
         self.key.receipt.as_deref().filter(|path| is_file_receipt(path))
     }
 
+    /// Returns a package of `--segments-root` that is certified or cannot expire, if there is one.
+    pub async fn find_durable_exporter(&self, client: &Client) -> Option<VerifiedGuarantee> {
+        let key = GuaranteeKey::SegmentsRoot(self.key.segments_root?);
+        Box::pin(client.find_durable_guarantee(key)).await.ok()
+    }
+
     /// Returns whether the package of `guarantee` is certified, or `None` if that is unknown.
     pub async fn check_certified(
         &self,
@@ -221,7 +227,7 @@ impl PackageKeyArgs {
 
     async fn find_guarantee(&self, client: &Client) -> Result<VerifiedGuarantee> {
         if let Some(path) = &self.receipt {
-            let receipt = client.verify_receipt(read_receipt(path)?).await;
+            let receipt = client.verify_receipt_signatures(read_receipt(path)?).await;
             let receipt = receipt.with_context(|| format!("cannot verify {}", path.display()))?;
             return Ok(receipt.guarantee().clone());
         }

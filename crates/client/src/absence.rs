@@ -25,7 +25,8 @@ impl Client {
         let validators = epoch.roster().validators.iter();
         let ask =
             |validator| self.is_denied_by(validator, key).map(|is_denied| is_denied.then_some(()));
-        let actual = Fanout::all(validators.map(ask)).collect_answers(quorum).await.len();
+        let denials = Fanout::all(validators.map(ask)).collect_answers(quorum);
+        let actual = self.run_queued(denials).await.len();
         if actual == quorum { Ok(()) } else { Err(Error::TooFewDenials { key, quorum, actual }) }
     }
 

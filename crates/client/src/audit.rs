@@ -4,8 +4,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use coreguard_network::TrafficClass;
 use coreguard_protocol::{
-    Package, SegmentTreeRoot, VerifiedBundle, VerifiedGuarantee, WorkPackageHash,
-    messages::GuaranteeKey,
+    SegmentTreeRoot, VerifiedBundle, VerifiedGuarantee, WorkPackageHash, messages::GuaranteeKey,
 };
 use coreguard_recovery::{Error::TooFewRoots, Source};
 use coreguard_refine::{Refiner, ReportError, refine_bundle};
@@ -34,6 +33,15 @@ pub struct Audit {
     /// is complete only if there are none. Each may never have been certified or guaranteed, or
     /// has expired and too few validators know its root, or is disputed with a mapped segments root that no audit confirms.
     pub unverified_dependencies: Vec<GuaranteeKey>,
+}
+
+/// What the validators know of a package or root that another package depends on.
+struct Dependency {
+    key: GuaranteeKey,
+    /// Its retained, authentic guarantees.
+    guarantees: Vec<VerifiedGuarantee>,
+    /// Its root, if that was confirmed before the lookup ended.
+    expired_root: Option<SegmentTreeRoot>,
 }
 
 impl Audit {
@@ -122,17 +130,39 @@ impl Client {
         refiner: &Arc<dyn Refiner>,
         parent_audit_count: &mut usize,
     ) -> Result<Vec<GuaranteeKey>, Error> {
-        let dependencies = self.find_dependencies(bundle.package()).await?;
-        let missing = dependencies.iter().filter(|(_, guarantees)| guarantees.is_empty());
-        let missing_keys = Vec::from_iter(missing.map(|&(key, _)| key));
+        let get_mapped_root = |key| match key {
+            GuaranteeKey::Package(hash) => bundle.mappings().get(&hash),
+            _ => None,
+        };
+        // A lookup of an expired parent takes a second. A parent is usually a little older than its
+        // child, so a follower that passes the start of retention must not wait for that either.
+        let (package, parameters) = (bundle.package(), self.parameters());
+        let window = parameters.get_signing_window(self.recovery.get_retention_slot());
+        let is_old = package.anchor_slot() < parameters.get_oldest_retained_anchor(window.end);
+        let (mut keys, mut archive_error) = (Vec::new(), None);
+        for key in package.list_dependencies() {
+            let mut is_verified = self.parent_cache.has_root(key);
+            if !is_verified && is_old && self.archive.is_some() && archive_error.is_none() {
+                match self.find_archived_root(key).boxed().await {
+                    Ok(None) => {}
+                    Ok(Some(root)) => {
+                        is_verified = get_mapped_root(key).is_none_or(|each| *each == root)
+                    }
+                    Err(error) => archive_error = Some(error),
+                }
+            }
+            keys.extend((!is_verified).then_some(key));
+        }
+        let dependencies = self.find_dependencies(&keys, is_old).await?;
+        let missing = (dependencies.iter())
+            .filter(|each| each.guarantees.is_empty() && each.expired_root.is_none());
+        let missing_keys = Vec::from_iter(missing.map(|each| each.key));
         let (expired_roots, mut unverified) =
             (self.fetch_expired_roots(&missing_keys).await?, Vec::new());
-        for (key, guarantees) in dependencies {
-            let mapped_root = match key {
-                GuaranteeKey::Package(hash) => bundle.mappings().get(&hash),
-                _ => None,
-            };
-            let is_verified = match (expired_roots.get(&key), mapped_root) {
+        for Dependency { key, guarantees, expired_root } in dependencies {
+            let mapped_root = get_mapped_root(key);
+            let is_verified = match (expired_root.as_ref().or(expired_roots.get(&key)), mapped_root)
+            {
                 (Some(expired_root), _) => mapped_root.is_none_or(|root| root == expired_root),
                 (None, Some(root)) => {
                     self.is_root_confirmed(root, &guarantees, refiner, parent_audit_count).await?
@@ -142,7 +172,8 @@ impl Client {
             };
             unverified.extend((!is_verified).then_some(key));
         }
-        Ok(unverified)
+        // The archive may verify the rest once its store answers.
+        archive_error.filter(|_| !unverified.is_empty()).map_or(Ok(unverified), Err)
     }
 
     /// See [`coreguard_recovery::Recovery::fetch_expired_roots`].
@@ -160,45 +191,53 @@ impl Client {
         })
     }
 
-    /// Returns each dependency of `package` with its retained, authentic guarantees.
     async fn find_dependencies(
         &self,
-        package: &Package,
-    ) -> Result<Vec<(GuaranteeKey, Vec<VerifiedGuarantee>)>, Error> {
-        let keys = package.list_dependencies();
+        keys: &[GuaranteeKey],
+        is_old: bool,
+    ) -> Result<Vec<Dependency>, Error> {
         // A lookup fails as a whole if one of its packages is unreadable, so each hash has its own.
         let is_root = |key: &GuaranteeKey| matches!(key, GuaranteeKey::SegmentsRoot(_));
         let batches = keys.chunk_by(|left, right| is_root(left) && is_root(right));
-        let lookups =
-            Vec::from_iter(batches.map(|batch| Box::pin(self.look_up_unless_expired(batch))));
-        let mut found = try_join_all(lookups).await?.concat();
+        let lookups = batches.map(|batch| Box::pin(self.look_up_unless_expired(batch, is_old)));
+        let mut found =
+            Vec::from_iter(try_join_all(Vec::from_iter(lookups)).await?.into_iter().flatten());
         // Any group can sign a report for a slot that has expired.
-        for guarantees in &mut found {
-            guarantees.retain(|guarantee| !self.is_expired(guarantee));
+        for dependency in &mut found {
+            dependency.guarantees.retain(|guarantee| !self.is_expired(guarantee));
         }
-        Ok(keys.into_iter().zip(found).collect())
+        Ok(found)
     }
 
-    /// As [`Self::look_up_dependencies`], but finds nothing once all `keys` have a confirmed expired
-    /// root. A signer can prolong the lookup of a package whose shards are deleted until its timeout.
+    /// As [`Self::look_up_dependencies`], but it ends once all `keys` have a confirmed expired root, for
+    /// which it asks at once if `is_old`. A signer can prolong the lookup of a package whose shards are
+    /// deleted until its timeout.
     async fn look_up_unless_expired(
         &self,
         keys: &[GuaranteeKey],
-    ) -> Result<Vec<Vec<VerifiedGuarantee>>, Error> {
-        let wait_until_expired = async {
-            loop {
+        is_old: bool,
+    ) -> Result<Vec<Dependency>, Error> {
+        let wait_for_expired_roots = async {
+            if !is_old {
                 sleep(EXPIRY_CHECK_INTERVAL).await;
-                let roots = self.fetch_expired_roots(keys).await;
-                if roots.is_ok_and(|roots| keys.iter().all(|key| roots.contains_key(key))) {
-                    break;
+            }
+            loop {
+                match self.fetch_expired_roots(keys).await {
+                    Ok(roots) if keys.iter().all(|key| roots.contains_key(key)) => break roots,
+                    _ => sleep(EXPIRY_CHECK_INTERVAL).await,
                 }
             }
         };
-        tokio::select! {
+        let (found, roots) = tokio::select! {
             biased;
-            result = self.look_up_dependencies(keys).boxed() => result,
-            () = wait_until_expired => Ok(vec![Vec::new(); keys.len()]),
-        }
+            result = self.look_up_dependencies(keys).boxed() => (result?, BTreeMap::new()),
+            roots = wait_for_expired_roots => (vec![Vec::new(); keys.len()], roots),
+        };
+        Ok(Vec::from_iter(keys.iter().zip(found).map(|(&key, guarantees)| Dependency {
+            key,
+            guarantees,
+            expired_root: roots.get(&key).copied(),
+        })))
     }
 
     /// As [`Self::look_up_keys`], but finds nothing if only these keys fail, which can last as long

@@ -57,7 +57,7 @@ impl Client {
         .await
     }
 
-    /// As [`Self::fetch_package`], in one attempt of at most 3 s.
+    /// As [`Self::fetch_package`], in one attempt of at most 3 s. Only an archive has an expired package.
     pub async fn find_package(&self, guarantee: &VerifiedGuarantee) -> Option<Package> {
         if self.archive.is_some() && self.recovery.may_be_expired(guarantee) {
             let read = Box::pin(self.read_archived_header(guarantee));
@@ -65,9 +65,13 @@ impl Client {
                 return Some(package);
             }
         }
+        // The first check needs no request, and the second has the head that `prepare_read` fetches.
+        self.recovery.check_retention(guarantee).ok()?;
         let options = self.prepare_read([guarantee], Source::Any).await.ok()?;
+        self.recovery.check_retention(guarantee).ok()?;
+        let permit = self.recovery.acquire_request_permit(1).await;
         let fetch = Box::pin(self.recovery.fetch_package_header(guarantee, options));
-        timeout(PACKAGE_TIMEOUT, fetch).await.ok()?.ok()
+        permit.run_operation(timeout(PACKAGE_TIMEOUT, fetch)).await.ok()?.ok()
     }
 
     /// Returns the builder key of `guarantee`. It fetches one package per builder and core.

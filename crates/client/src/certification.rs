@@ -12,10 +12,12 @@
 
 use std::{collections::BTreeSet, ops::ControlFlow, time::Duration};
 
+use bytes::Bytes;
 use coreguard_protocol::{
     VerifiedGuarantee,
     messages::{GuaranteeKey, ListPosition},
 };
+use futures::FutureExt;
 use parking_lot::Mutex;
 
 use crate::{Client, Error, Source, Verdict, decisions::Decision, holders::PollMode};
@@ -50,9 +52,13 @@ impl Client {
         &self,
         guarantees: &[VerifiedGuarantee],
     ) -> Result<Vec<Option<bool>>, Error> {
-        let decisions = self.look_up_decisions(guarantees).await;
-        let undecided = guarantees.iter().filter(|&each| !decisions.contains_key(&each.into()));
-        let held = self.poll_holders(undecided.cloned().collect(), PollMode::Complete).await?;
+        let ask_validators = async {
+            let decisions = self.look_up_decisions(guarantees).await;
+            let undecided = guarantees.iter().filter(|&each| !decisions.contains_key(&each.into()));
+            let held = self.poll_holders(undecided.cloned().collect(), PollMode::Complete).await?;
+            Ok::<_, Error>((decisions, held))
+        };
+        let (decisions, held) = self.run_queued(ask_validators).await?;
         let head_time =
             Duration::from_millis(self.get_ledger_head().map_or(0, |head| head.time_ms));
         let slot = self.get_current_slot().max(self.parameters().get_slot(head_time));
@@ -82,14 +88,16 @@ impl Client {
         &self,
         key: GuaranteeKey,
     ) -> Result<VerifiedGuarantee, Error> {
-        let found = self.find_guarantees(key).await?;
+        let found = self.find_preferred_guarantees(key).await?;
         let mut certified = self.select_certified(&found).await?;
         // A lookup returns only a few of the packages with one root.
         if let (None, GuaranteeKey::SegmentsRoot(root)) = (&certified, key) {
             let (options, mut others) = (self.prepare_read(&found, Source::Any).await?, Vec::new());
+            let is_retained = !self.recovery.may_be_expired(&found[0]);
             let collect = |other: VerifiedGuarantee| {
                 let is_new = found.iter().all(|known| known.report_hash() != other.report_hash());
-                others.extend(is_new.then_some(other));
+                let is_preferred = !is_retained || !self.recovery.may_be_expired(&other);
+                others.extend((is_new && is_preferred).then_some(other));
                 ControlFlow::<()>::Continue(())
             };
             _ = self.recovery.visit_exporters(root, options, collect).await?;
@@ -98,8 +106,8 @@ impl Client {
         certified.ok_or(Error::UnconfirmedPackage(key))
     }
 
-    /// As [`Self::find_certified_guarantee`], but also for an undecided package that its assurers' shards
-    /// rebuild. An outage can follow a receipt before the ledger has certified it.
+    /// As [`Self::find_certified_guarantee`], but also for an undecided package that
+    /// [`Self::confirm_shard_holders`] accepts. An outage can follow a receipt before the ledger has certified it.
     pub async fn find_durable_guarantee(
         &self,
         key: GuaranteeKey,
@@ -108,15 +116,49 @@ impl Client {
             Err(error @ Error::UnconfirmedPackage(_)) => error,
             result => return result,
         };
-        let found = self.find_guarantees(key).await?;
+        let found = self.find_preferred_guarantees(key).await?;
         for (guarantee, is_certified) in found.iter().zip(self.check_certified(&found).await?) {
-            if is_certified != Some(false)
-                && self.fetch_bundle(guarantee, Source::Shards).await.is_ok()
-            {
+            if is_certified != Some(false) && self.confirm_shard_holders(guarantee).await? {
                 return Ok(guarantee.clone());
             }
         }
         Err(error)
+    }
+
+    /// Returns the exports at `indices` of the package that [`Self::find_durable_guarantee`] finds. That
+    /// report can repeat a segments root falsely, so a root's segments come from any of its packages.
+    pub async fn fetch_durable_segments(
+        &self,
+        key: GuaranteeKey,
+        indices: &[u16],
+    ) -> Result<Bytes, Error> {
+        let guarantee = self.find_durable_guarantee(key).boxed().await?;
+        match key {
+            GuaranteeKey::SegmentsRoot(_) => self.fetch_segments_by_key(key, indices).boxed().await,
+            _ => self.fetch_segments(&guarantee, indices, Source::Any).boxed().await,
+        }
+    }
+
+    /// Returns the retained guarantees of `key`, or else the expired ones, which validators store for longer.
+    async fn find_preferred_guarantees(
+        &self,
+        key: GuaranteeKey,
+    ) -> Result<Vec<VerifiedGuarantee>, Error> {
+        let (expired, retained): (Vec<_>, Vec<_>) =
+            (self.find_guarantees(key).boxed().await?.into_iter())
+                .partition(|guarantee| self.recovery.may_be_expired(guarantee));
+        Ok(if retained.is_empty() { expired } else { retained })
+    }
+
+    /// Returns whether more than a third of the validators send their shard of `guarantee`, which costs
+    /// the download of its bundle. While they keep it, the others are too few to let the package expire.
+    /// A package with a receipt has that many holders with a third of the validators down.
+    pub async fn confirm_shard_holders(
+        &self,
+        guarantee: &VerifiedGuarantee,
+    ) -> Result<bool, Error> {
+        let options = self.prepare_read([guarantee], Source::Shards).await?;
+        Ok(self.recovery.confirm_shard_holders(guarantee, options).boxed().await?)
     }
 
     async fn select_certified(

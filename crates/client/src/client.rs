@@ -15,6 +15,7 @@ use coreguard_recovery::{
 };
 use coreguard_request::{Method, ReplyOf, RequestOf, call};
 use coreguard_runtime::{Clock, FlooredClock, SystemClock};
+use futures::FutureExt;
 use parking_lot::Mutex;
 use rand::{Rng, SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
@@ -26,6 +27,7 @@ use crate::{
     addresses::AddressFetcher,
     builders::BuilderCache,
     certification::CertifiedReports,
+    parent_cache::ParentCache,
     read_retries::ReadRetries,
     submit::{AggregatorSearch, GroupMonitor, RecentFailures, RecentGuarantees, RunningPackages},
 };
@@ -103,6 +105,7 @@ pub struct Client {
     pub(crate) builders: Arc<BuilderCache>,
     pub(crate) read_retries: Arc<ReadRetries>,
     pub(crate) certified_reports: Arc<CertifiedReports>,
+    pub(crate) parent_cache: Arc<ParentCache>,
     pub(crate) ledger: Arc<crate::ledger::LedgerCache>,
     pub(crate) archive: Option<Arc<crate::archive::Archive>>,
     pub(crate) bootstrap_peers: Arc<[PeerDetails]>,
@@ -178,6 +181,7 @@ impl Client {
             builders: Arc::default(),
             read_retries: Arc::default(),
             certified_reports: Arc::default(),
+            parent_cache: Arc::default(),
             ledger: Arc::default(),
             archive: None,
             bootstrap_peers: bootstrap_peers.into(),
@@ -241,6 +245,12 @@ impl Client {
     ) -> Result<ReplyOf<M>, RequestError> {
         timeout(REQUEST_TIMEOUT, call::<M>(&self.endpoint, &peer, TrafficClass::Critical, request))
             .await?
+    }
+
+    /// Runs `operation`, which asks every validator, once the client's earlier requests leave room.
+    pub(crate) async fn run_queued<T>(&self, operation: impl Future<Output = T> + Send) -> T {
+        let (operation, count) = (operation.boxed(), self.parameters().validator_count.into());
+        self.recovery.acquire_request_permit(count).await.run_operation(operation).await
     }
 
     pub(crate) fn with_group_monitor(&self, group_monitor: Arc<GroupMonitor>) -> Self {

@@ -48,6 +48,8 @@ pub enum Error {
     TooFewDenials { key: GuaranteeKey, quorum: usize, actual: usize },
     #[error("{0} is guaranteed, but no quorum of validators confirms that it holds the shards")]
     UnconfirmedPackage(GuaranteeKey),
+    #[error("the validators deny the report of package {}, so retired keys may have forged its receipt", to_hex(.0))]
+    DeniedReceipt(WorkPackageHash),
     #[error("guarantors signed different reports for package {}", to_hex(.0))]
     Disputed(WorkPackageHash),
     #[error(

@@ -52,6 +52,7 @@ mod local_report;
 mod local_run;
 mod multipart;
 mod network_time;
+mod parent_cache;
 mod program_input;
 mod read;
 mod read_retries;
@@ -79,6 +80,7 @@ pub use local_run::LocalRun;
 pub use multipart::{FileError, FileJournal, FileOptions, FilePart, FileProgress, FileReceipt};
 pub use program_input::{is_program_input, may_have_program_input};
 pub use read::{compute_file_root, is_published_file};
+pub use receipts::RosterState;
 pub use sampling_scope::SamplingScope;
 pub use status::{NetworkStatus, ReplacedValidator, RollupStatus, ValidatorStatus};
 pub use submit::{

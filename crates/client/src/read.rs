@@ -237,7 +237,9 @@ impl Client {
             self.fetch_epoch(self.get_current_epoch_index()).await?;
             self.fetch_epochs_since(guarantee.slot()).await?;
             self.skip_expired_anchors(guarantee.anchor_slot()).await;
-            Ok(self.recovery.collect_certificate(guarantee, COLLECT_TIMEOUT).await?)
+            Ok(self
+                .run_queued(self.recovery.collect_certificate(guarantee, COLLECT_TIMEOUT))
+                .await?)
         };
         let certificate = self.run_with_clock_sync(collect).await?;
         let schedule = self.schedule.clone();

@@ -122,7 +122,9 @@ impl ChainSubmitter {
 }
 
 async fn verify_parent(client: &client::Client, contents: &[u8]) -> Result<VerifiedReceipt> {
-    Ok(client.verify_receipt(Receipt::from_bytes(contents).map_err(Error::from)?).await?)
+    Ok(client
+        .verify_receipt_signatures(Receipt::from_bytes(contents).map_err(Error::from)?)
+        .await?)
 }
 
 #[pyclass(frozen, module = "coreguard._native")]

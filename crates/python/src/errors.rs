@@ -113,6 +113,7 @@ fn is_invalid_data(error: &Error) -> bool {
                 | Error::InvalidPackage(_)
                 | Error::NotAFile(_)
                 | Error::Receipt(_)
+                | Error::DeniedReceipt(_)
                 | Error::Certificate(_)
         )
 }

@@ -1,11 +1,11 @@
 //! Bundles and whole shards, which are verified against the erasure root (CE 137, 138, 147).
 
-use std::pin::Pin;
+use std::{collections::BTreeMap, pin::Pin};
 
 use bytes::Bytes;
 use coreguard_coding::{Commitment, Exports, Shard, verify_bundle_shard, verify_encoding};
 use coreguard_protocol::{
-    SEGMENT_LEN, VerifiedGuarantee,
+    SEGMENT_LEN, ValIndex, VerifiedGuarantee,
     messages::{MAX_JUSTIFICATION_LEN, ShardRequest},
 };
 use coreguard_request::{
@@ -13,8 +13,8 @@ use coreguard_request::{
     methods::{GetBundle, GetBundleShard, GetShard},
 };
 use coreguard_runtime::{Pool, run_blocking};
-use futures::future::try_join;
-use tokio::time::sleep;
+use futures::{FutureExt, future::try_join};
+use tokio::time::{Instant, sleep};
 
 use crate::{
     Error, FetchOptions, Recovery, Source, peers::Holder, recovery::Fetch,
@@ -153,17 +153,9 @@ impl Recovery {
         guarantee: &VerifiedGuarantee,
         fetch: &Fetch,
     ) -> Result<Bytes, Error> {
-        let commitment = guarantee.get_commitment(self.parameters());
-        let (code, bundle_len) = (commitment.code, commitment.bundle_len);
+        let Commitment { code, bundle_len, .. } = guarantee.get_commitment(self.parameters());
         let required = code.recovery_threshold();
-        let holders = self.rank_assurers(self.get_guarantee_epoch(guarantee))?;
-        let candidates =
-            self.plan_assurer_requests(holders, required, code.bundle_shard_len(bundle_len));
-        let request = |holder: Holder| {
-            let index = self.parameters().get_shard_index(guarantee.core(), holder.validator);
-            self.request_bundle_shard(holder, commitment, index, fetch)
-        };
-        let shards = self.collect(candidates, fetch.deadline.clone(), request).await;
+        let shards = self.collect_bundle_shards(guarantee, required, fetch).boxed().await?;
         if shards.len() < required {
             return Err(self.describe_shortage(guarantee, shards.len()));
         }
@@ -173,6 +165,47 @@ impl Recovery {
         };
         let padded_bundle = run_blocking(fetch.select_pool(Pool::Short), decode).await;
         Ok(Bytes::from(padded_bundle).slice(..bundle_len))
+    }
+
+    /// Returns whether more than a third of the validators send their verified shard of the bundle.
+    pub async fn confirm_shard_holders(
+        &self,
+        guarantee: &VerifiedGuarantee,
+        options: FetchOptions,
+    ) -> Result<bool, Error> {
+        let (fetch, required) =
+            (&Fetch::start(options), self.parameters().confirmation_threshold());
+        let bundle_len = guarantee.report().package_spec.len as usize;
+        let _permit = self.reserve_memory(bundle_len, 1, fetch).await?;
+        let actual = self.collect_bundle_shards(guarantee, required, fetch).boxed().await?.len();
+        let busy_count = self.inner.state.lock().history.count_busy(Instant::now());
+        if actual < required && actual + busy_count >= required {
+            return Err(Error::Busy { package: guarantee.package_hash(), busy_count });
+        }
+        Ok(actual >= required)
+    }
+
+    /// Returns the shard index and the verified bundle shard of up to `required_count` validators.
+    async fn collect_bundle_shards(
+        &self,
+        guarantee: &VerifiedGuarantee,
+        required_count: usize,
+        fetch: &Fetch,
+    ) -> Result<BTreeMap<ValIndex, (u16, Bytes)>, Error> {
+        let commitment = guarantee.get_commitment(self.parameters());
+        let shard_len = commitment.code.bundle_shard_len(commitment.bundle_len);
+        let holders = self.rank_assurers(self.get_guarantee_epoch(guarantee))?;
+        let candidates = self.plan_assurer_requests(holders, required_count, shard_len);
+        let is_expired = self.check_retention(guarantee).is_err();
+        let request = |holder: Holder| async move {
+            let index = self.parameters().get_shard_index(guarantee.core(), holder.validator);
+            match self.request_bundle_shard(holder, commitment, index, fetch).await {
+                // A denial is retried because the shard may be in transfer. An expired one is not.
+                Err(Failure::Denied) if is_expired => Err(Failure::Skipped),
+                result => result,
+            }
+        };
+        Ok(self.collect(candidates, fetch.deadline.clone(), request).await)
     }
 
     async fn request_bundle(

@@ -231,10 +231,10 @@ impl Recovery {
             }
         }
         let is_settled = |search: &Search| self.is_settled(search);
-        let (settle_time, deadline) = (started_at + UNKNOWN_DELAY, Instant::now() + TIMEOUT);
+        let (settle_time, mut deadline) = (started_at + UNKNOWN_DELAY, Instant::now() + TIMEOUT);
         // Faulty peers can deny first, so a poll waits for twice the required answers.
         let max_answer_count = 2 * self.count_required_answers();
-        let create_options = |max_answer_count| PollOptions {
+        let create_options = |max_answer_count, deadline| PollOptions {
             class,
             max_answer_count,
             min_answer_count: 0,
@@ -249,14 +249,23 @@ impl Recovery {
             false if is_import => 2 * MAX_VALIDATOR_DENIAL_COUNT,
             false => 0,
         };
+        let request_count = match searches.iter().any(Search::needs_honest_holder) {
+            true => holders.len(),
+            false => MAX_EARLY_ANSWER_COUNT,
+        };
 
         for retry_index in 0.. {
+            let queued_at = Instant::now();
+            let permit = self.acquire_request_permit(request_count).await;
+            deadline += queued_at.elapsed();
             let is_last = Instant::now() >= settle_time;
             let options = match is_last {
-                true => PollOptions { min_answer_count, ..create_options(max_answer_count) },
-                false => create_options(max_answer_count.min(MAX_EARLY_ANSWER_COUNT)),
+                true => {
+                    PollOptions { min_answer_count, ..create_options(max_answer_count, deadline) }
+                }
+                false => create_options(max_answer_count.min(MAX_EARLY_ANSWER_COUNT), deadline),
             };
-            self.poll_peers(searches, holders.clone(), options).await;
+            permit.run_operation(self.poll_peers(searches, holders.clone(), options).boxed()).await;
             let now = Instant::now();
             let is_final = is_last || now >= options.settle_time && searches.iter().all(is_settled);
             if searches.iter().all(Search::is_resolved) {
@@ -274,8 +283,7 @@ impl Recovery {
         }
         if !searches.iter().all(is_settled) {
             let holders = self.fetch_former_holders().await?;
-            let deadline = Instant::now() + TIMEOUT;
-            let options = PollOptions { deadline, ..create_options(max_answer_count) };
+            let options = create_options(max_answer_count, Instant::now() + TIMEOUT);
             let responders = Vec::from_iter(searches.iter().map(|each| each.responders.clone()));
             self.poll_peers(searches, holders, options).await;
             // A replaced key can supply a guarantee, but its denial binds nobody.

@@ -136,6 +136,7 @@ impl Recovery {
         let (mut lookups, mut reply_len) = (Vec::new(), 0);
         for (position, _) in keys {
             let lookup = replies.receive(usize::MAX).await?;
+            self.inner.request_queue.record_reply();
             self.fetch_signer_records(&peer, &lookup).await;
             reply_len += lookup.encoded_size();
             lookups.push((position, lookup));

@@ -19,6 +19,7 @@ use crate::{
     deadline::Deadline,
     disputes::Verdicts,
     peers::{Holder, PeerHistory},
+    request_queue::{RequestPermit, RequestQueue},
     segments::SharedDownloads,
 };
 
@@ -53,6 +54,7 @@ pub(crate) struct Inner {
     pub state: Mutex<State>,
     pub downloads: SharedDownloads,
     pub verdicts: Verdicts,
+    pub request_queue: RequestQueue,
     clock: Arc<dyn Clock>,
     /// Separate budgets, so that a queue of large fetches delays no small one.
     small_budget: ByteBudget,
@@ -127,6 +129,7 @@ impl Recovery {
             state: Mutex::new(state),
             downloads: SharedDownloads::default(),
             verdicts: Verdicts::default(),
+            request_queue: RequestQueue::new(),
             clock,
             small_budget: ByteBudget::new(small_limit),
             large_budget: ByteBudget::new(config.memory_limit_bytes - small_limit),
@@ -137,6 +140,15 @@ impl Recovery {
     /// Makes large fetches follow the bytes that arrive, instead of `link_mbit`.
     pub fn with_measured_downlink(self) -> Self {
         Self { downlink: Some(Arc::default()), ..self }
+    }
+
+    /// Waits until a client may start an operation of `request_count` small requests, whose timeout
+    /// must start only then. A validator never waits.
+    pub async fn acquire_request_permit(&self, request_count: usize) -> RequestPermit<'_> {
+        match self.inner.local {
+            Some(_) => RequestPermit::UNLIMITED,
+            None => self.inner.request_queue.acquire_permit(request_count).await,
+        }
     }
 
     /// Returns the counters, the bad responders and the slowest peers.

@@ -196,8 +196,7 @@ async fn fetch_segments(
     }
     Call::from_extensions(extensions).reserve_read(indices.len() * SEGMENT_LEN).await?;
     let client = backend.get_client().await?;
-    let guarantee = client.find_durable_guarantee(key).await.map_err(Error::SegmentsUnavailable)?;
-    let fetch = client.fetch_segments(&guarantee, indices, Source::Any);
+    let fetch = client.fetch_durable_segments(key, indices);
     let segments = fetch.await.map_err(Error::SegmentsUnavailable)?;
     Ok(segments.chunks(SEGMENT_LEN).map(|segment| segments.slice_ref(segment).into()).collect())
 }

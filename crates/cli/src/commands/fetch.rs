@@ -6,7 +6,9 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
 use coreguard_client::{Client, FileReceipt, Source};
+use coreguard_protocol::VerifiedGuarantee;
 use futures::FutureExt;
 
 use crate::{
@@ -62,7 +64,7 @@ pub struct Args {
     /// Rebuild from the assurers' shards, even if a guarantor still has the whole data
     #[arg(long, conflicts_with = "url")]
     from_shards: bool,
-    /// Also fetch a package that is known not to be certified
+    /// Also fetch a package that is not certified, or that may still expire
     #[arg(long)]
     allow_uncertified: bool,
     #[command(flatten)]
@@ -83,43 +85,41 @@ pub async fn run(command: Command) -> Result<Report> {
                 return fetch_parts(client, path, range, source, &args.output).await;
             }
             let is_file = matches!(command, Command::File { .. });
-            let (guarantee, is_archived) =
+            let (mut guarantee, is_archived) =
                 args.package.find_guarantee_with_archive(client, is_file).await?;
-            let check_certified = async {
-                if is_archived {
-                    Some(true)
-                } else {
-                    args.package.check_certified(client, &guarantee).await
-                }
+            let read_package = async |guarantee: &VerifiedGuarantee| {
+                let check_certified = async {
+                    if is_archived {
+                        Some(true)
+                    } else {
+                        args.package.check_certified(client, guarantee).await
+                    }
+                };
+                tokio::try_join!(
+                    fetch_contents(client, &command, guarantee, source),
+                    client.find_package(guarantee).map(Ok),
+                    check_certified.map(Ok)
+                )
             };
-            let fetch = async {
-                Ok::<_, anyhow::Error>(match &command {
-                    Command::Bundle(_) => {
-                        client.fetch_bundle(&guarantee, source).await?.encoded().clone()
-                    }
-                    Command::File { range, .. } => {
-                        client.fetch_file_range(&guarantee, range.to_bounds(), source).await?
-                    }
-                    Command::Segments { ranges, .. } => {
-                        let indices = match ranges.as_slice() {
-                            [] => (0..guarantee.export_count()).collect(),
-                            ranges => expand_ranges(ranges)?,
-                        };
-                        client.fetch_segments(&guarantee, &indices, source).await?
-                    }
-                })
-            };
-            let (contents, package, is_certified) = tokio::try_join!(
-                fetch,
-                client.find_package(&guarantee).map(Ok),
-                check_certified.map(Ok)
-            )?;
+            let (mut contents, mut package, mut is_certified) = read_package(&guarantee).await?;
+            // A dropped package can have the segments root of a certified one.
+            if is_certified == Some(false)
+                && let Some(exporter) = args.package.find_durable_exporter(client).await
+            {
+                guarantee = exporter;
+                (contents, package, is_certified) = read_package(&guarantee).await?;
+            }
             ensure!(
                 is_certified != Some(false) || args.allow_uncertified,
                 "the package is not certified, so its builder may replace it; to read it anyway, \
                  pass --allow-uncertified"
             );
             if is_certified.is_none() {
+                ensure!(
+                    args.allow_uncertified || client.confirm_shard_holders(&guarantee).await?,
+                    "too few validators hold the package, so it may expire and its builder may \
+                     replace it; retry, or pass its --receipt or --allow-uncertified"
+                );
                 tracing::warn!("too few validators confirm that the package is certified");
             }
             write_output(&args.output, &contents)?;
@@ -129,6 +129,27 @@ pub async fn run(command: Command) -> Result<Report> {
             Ok(report.with("is_certified", is_certified).with("byte_count", contents.len()))
         })
         .await
+}
+
+async fn fetch_contents(
+    client: &Client,
+    command: &Command,
+    guarantee: &VerifiedGuarantee,
+    source: Source,
+) -> Result<Bytes> {
+    Ok(match command {
+        Command::Bundle(_) => client.fetch_bundle(guarantee, source).await?.encoded().clone(),
+        Command::File { range, .. } => {
+            client.fetch_file_range(guarantee, range.to_bounds(), source).await?
+        }
+        Command::Segments { ranges, .. } => {
+            let indices = match ranges.as_slice() {
+                [] => (0..guarantee.export_count()).collect(),
+                ranges => expand_ranges(ranges)?,
+            };
+            client.fetch_segments(guarantee, &indices, source).await?
+        }
+    })
 }
 
 async fn fetch_parts(

@@ -6,22 +6,30 @@ use anyhow::{Context, Result, ensure};
 use coreguard_client::{
     Client, Cursor, Error, FinalPackage, Follower, LedgerCursor, LedgerFollower, PackageFilter,
 };
+use coreguard_ledger::Height;
 use coreguard_protocol::{CoreIndex, Public, Slot, VerifiedGuarantee, hex::parse_hex};
 use coreguard_refine::BuiltinRefiner;
+use futures::FutureExt;
 use tokio::{
+    runtime::Builder,
+    sync::mpsc,
     task::yield_now,
     time::{sleep, timeout},
 };
+use tokio_util::task::AbortOnDropHandle;
 
 use super::audit::describe_audit;
 use crate::{
     cursor_file::CursorFile,
-    delivery::{Delivery, POLL_INTERVAL},
+    delivery::{Delivery, POLL_INTERVAL, has_reader_left},
     description::{TABLE_HEADER, format_row},
     inputs::{ArchiveArg, NetworkArg},
     output::{Report, check_output, is_stream, print_progress, write_stdout},
-    process::run_until_shutdown,
+    process::run_on_runtime,
 };
+
+/// The lines that are prepared while an earlier one is not printed yet.
+const MAX_QUEUED_LINE_COUNT: usize = 16;
 
 #[derive(clap::Args)]
 #[command(mut_arg("url", |argument| argument.requires("is_final")))]
@@ -48,6 +56,28 @@ pub struct Args {
     is_final: bool,
     #[command(flatten)]
     archive: ArchiveArg,
+}
+
+#[derive(Clone, Copy)]
+struct LineFormat {
+    is_json: bool,
+    is_audited: bool,
+    has_cursor: bool,
+}
+
+struct FollowedPackage {
+    guarantee: VerifiedGuarantee,
+    /// Its height and index in the final order.
+    position: Option<(Height, u32)>,
+    is_disputed: bool,
+    is_order_uncertain: bool,
+}
+
+struct PendingLine {
+    /// Empty if the cursor has moved without a package.
+    text: AbortOnDropHandle<String>,
+    /// The position after the line, with `--cursor`.
+    cursor: Option<String>,
 }
 
 /// A follower of either order.
@@ -83,6 +113,30 @@ impl Source {
         Ok((Self::Certified(client.follow(cursor)?.into()), file))
     }
 
+    /// Returns the next package, or `None` if the cursor has moved without one.
+    async fn advance_cursor(&mut self) -> Result<Option<FollowedPackage>, Error> {
+        Ok(match self {
+            Self::Certified(follower) => {
+                follower.advance_cursor().await?.map(|guarantee| FollowedPackage {
+                    guarantee,
+                    position: None,
+                    is_disputed: follower.is_disputed(),
+                    is_order_uncertain: follower.is_order_uncertain(),
+                })
+            }
+            Self::Final(follower) => {
+                follower.advance_cursor().await?.map(|FinalPackage { guarantee, height, index }| {
+                    FollowedPackage {
+                        guarantee,
+                        position: Some((height, index)),
+                        is_disputed: follower.is_disputed(),
+                        is_order_uncertain: false,
+                    }
+                })
+            }
+        })
+    }
+
     fn format_cursor(&self) -> String {
         match self {
             Self::Certified(follower) => follower.cursor().to_string(),
@@ -94,7 +148,10 @@ impl Source {
 pub fn run(args: Args, is_json: bool) -> Result<Report> {
     let mut delivery = None;
     let task = async |client: &Client| print_packages(&args, client, is_json, &mut delivery).await;
-    let result = run_until_shutdown(args.network.run_with_client(task));
+    // A write to standard output can block the main thread, while the next lines' timeouts run.
+    let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build();
+    let runtime = runtime.context("cannot start the async runtime")?;
+    let result = run_on_runtime(runtime, args.network.run_with_client(task));
     result.and(delivery.map_or(Ok(()), Delivery::finish)).map(|()| Report::default())
 }
 
@@ -105,21 +162,24 @@ async fn print_packages(
     is_json: bool,
     delivery: &mut Option<Delivery>,
 ) -> Result<()> {
-    let client = &args.archive.extend_client(client)?;
-    let (mut follower, file) = Source::open(args, client)?;
+    let client = args.archive.extend_client(client)?;
+    let (follower, file) = Source::open(args, &client)?;
     *delivery = file.map(|file| Delivery::new(file, std::io::stdout())).transpose()?;
     if !is_json {
         print_progress(TABLE_HEADER);
     }
+    let format = LineFormat { is_json, is_audited: args.audit, has_cursor: args.cursor.is_some() };
+    let (sender, mut lines) = mpsc::channel(MAX_QUEUED_LINE_COUNT);
+    let _task = AbortOnDropHandle::new(tokio::spawn(queue_lines(client, follower, format, sender)));
     loop {
-        let line = {
-            let mut next_line = pin!(format_next_line(args, client, &mut follower, is_json));
-            loop {
-                match timeout(POLL_INTERVAL, &mut next_line).await {
-                    Ok(line) => break line?,
-                    Err(_) => delivery.as_mut().map_or(Ok(()), Delivery::save_delivered)?,
-                }
-            }
+        let receive_line = async {
+            let PendingLine { text, cursor } =
+                lines.recv().await.context("the follower's task has panicked")??;
+            anyhow::Ok((text.await?, cursor))
+        };
+        let Some((line, cursor)) = wait_while_read(receive_line, delivery).await?.transpose()?
+        else {
+            return Ok(());
         };
         // The futures of a backlog are all ready, so nothing else lets a signal end this loop.
         yield_now().await;
@@ -130,42 +190,63 @@ async fn print_packages(
             return Ok(());
         }
         // Nothing is awaited since the line was written, so SIGINT and SIGTERM cannot repeat it.
-        if let Some(delivery) = delivery {
-            delivery.add_cursor(line.len(), follower.format_cursor())?;
+        if let Some((delivery, cursor)) = delivery.as_mut().zip(cursor) {
+            delivery.add_cursor(line.len(), cursor)?;
         }
     }
 }
 
-/// Returns the line of the next package, or an empty string if the cursor has moved without one.
-async fn format_next_line(
-    args: &Args,
+/// Waits for `future`, and meanwhile saves the cursor of each line that the reader takes. Returns `None`
+/// once the reader has left, since its successor needs the cursor file although no package may come.
+async fn wait_while_read<T>(
+    future: impl Future<Output = T>,
+    delivery: &mut Option<Delivery>,
+) -> Result<Option<T>> {
+    let mut future = pin!(future);
+    loop {
+        let output = timeout(POLL_INTERVAL, &mut future).await.ok();
+        if has_reader_left(std::io::stdout())? {
+            return Ok(None);
+        }
+        if output.is_some() {
+            return Ok(output);
+        }
+        delivery.as_mut().map_or(Ok(()), Delivery::save_delivered)?;
+    }
+}
+
+/// Starts a task for each line, so that the packages of a backlog are fetched and audited concurrently.
+async fn queue_lines(
+    client: Client,
+    mut follower: Source,
+    format: LineFormat,
+    sender: mpsc::Sender<Result<PendingLine, Error>>,
+) {
+    while let Ok(permit) = sender.reserve().await {
+        let package = match follower.advance_cursor().boxed().await {
+            Ok(package) => package,
+            Err(error) => return permit.send(Err(error)),
+        };
+        let cursor = format.has_cursor.then(|| follower.format_cursor());
+        let (client, line_cursor) = (client.clone(), cursor.clone());
+        let text = tokio::spawn(async move {
+            let Some(package) = package else { return String::new() };
+            format_line(&client, package, format, line_cursor).boxed().await
+        });
+        permit.send(Ok(PendingLine { text: AbortOnDropHandle::new(text), cursor }));
+    }
+}
+
+async fn format_line(
     client: &Client,
-    follower: &mut Source,
-    is_json: bool,
-) -> Result<String> {
-    let (mut is_order_uncertain, mut position) = (false, None);
-    let is_disputed;
-    let guarantee = match follower {
-        Source::Certified(follower) => {
-            let guarantee = follower.advance_cursor().await?;
-            (is_disputed, is_order_uncertain) =
-                (follower.is_disputed(), follower.is_order_uncertain());
-            guarantee
-        }
-        Source::Final(follower) => {
-            let package = follower.advance_cursor().await?;
-            is_disputed = follower.is_disputed();
-            package.map(|FinalPackage { guarantee, height, index }| {
-                position = Some((height, index));
-                guarantee
-            })
-        }
-    };
-    let Some(guarantee) = guarantee else { return Ok(String::new()) };
-    let (report, status) = describe_package(args, client, &guarantee).await?;
-    if !is_json {
-        let status = if is_disputed && !args.audit { "disputed" } else { status };
-        return Ok(format_row(&guarantee, client.find_builder(&guarantee).await, status) + "\n");
+    FollowedPackage { guarantee, position, is_disputed, is_order_uncertain }: FollowedPackage,
+    format: LineFormat,
+    cursor: Option<String>,
+) -> String {
+    let (report, status) = describe_package(client, &guarantee, format.is_audited).await;
+    if !format.is_json {
+        let status = if is_disputed && !format.is_audited { "disputed" } else { status };
+        return format_row(&guarantee, client.find_builder(&guarantee).await, status) + "\n";
     }
     let mut report = (report.with_description(client.describe_package(&guarantee).await))
         .with("is_certified", true);
@@ -178,10 +259,10 @@ async fn format_next_line(
     if is_order_uncertain {
         report = report.with("is_order_uncertain", true);
     }
-    if args.cursor.is_some() {
-        report = report.with("cursor", follower.format_cursor());
+    if let Some(cursor) = cursor {
+        report = report.with("cursor", cursor);
     }
-    Ok(format!("{}\n", report.into_json()))
+    format!("{}\n", report.into_json())
 }
 
 fn open_cursor_file<C: FromStr<Err = Error>>(
@@ -197,20 +278,20 @@ fn open_cursor_file<C: FromStr<Err = Error>>(
 
 /// Returns the package's JSON fields, and its status for the table.
 async fn describe_package(
-    args: &Args,
     client: &Client,
     guarantee: &VerifiedGuarantee,
-) -> Result<(Report, &'static str)> {
+    is_audited: bool,
+) -> (Report, &'static str) {
     let report = Report::from_guarantee(client.parameters(), guarantee);
-    if !args.audit {
-        return Ok((report, "certified"));
+    if !is_audited {
+        return (report, "certified");
     }
     loop {
         let error = match client.audit_until_settled(guarantee, Arc::new(BuiltinRefiner)).await {
             Ok(audit) => {
                 let is_complete = audit.unverified_dependencies.is_empty();
                 let status = if is_complete { "audited" } else { "unaudited" };
-                return Ok((describe_audit(report, &audit), status));
+                return (describe_audit(report, &audit), status);
             }
             Err(error) => error,
         };
@@ -224,9 +305,6 @@ async fn describe_package(
             }
         };
         tracing::warn!("{error}");
-        return Ok((
-            report.with("is_valid", is_valid).with("audit_error", error.to_string()),
-            status,
-        ));
+        return (report.with("is_valid", is_valid).with("audit_error", error.to_string()), status);
     }
 }

@@ -34,7 +34,7 @@ pub async fn run(Args { network, receipt: path, output, evm, archive }: Args) ->
     network
         .run_with_client(async |client| {
             let client = &archive.extend_client(client)?;
-            let receipt = (client.verify_receipt(receipt).await)
+            let receipt = (client.verify_receipt_signatures(receipt).await)
                 .with_context(|| format!("cannot verify {}", path.display()))?;
             let (proof, contents) = if evm {
                 let wait = client.wait_for_evm_proof(receipt.guarantee().into());

@@ -2,9 +2,9 @@
 
 use std::{path::PathBuf, sync::Arc};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use coreguard_client::{
-    Client, FileReceipt, PackageBuilder, is_program_input, is_published_file,
+    Client, FileReceipt, PackageBuilder, RosterState, is_program_input, is_published_file,
     may_have_program_input,
 };
 use coreguard_ledger::{FinalityProof, ProofError, VerifiedFinality};
@@ -48,29 +48,8 @@ pub struct Args {
     offline: bool,
 }
 
-/// Whether a quorum of some rosters still includes an honest validator. Retired keys may have leaked.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum RosterState {
-    /// Every such quorum has more than a third of the current validators.
-    Current,
-    /// That is true of the last known record, which has ended.
-    Unknown,
-    Retired,
-}
-
 fn get_roster_state(schedule: &Schedule, signer_epochs: &[Arc<Epoch>]) -> RosterState {
-    let (parameters, index) = (schedule.parameters(), get_current_epoch_index(schedule));
-    let latest = schedule.get_latest_epoch(index);
-    let is_replaced = |&validator: &_| {
-        let mut keys = signer_epochs.iter().map(|epoch| epoch.get_validator(validator).ed25519);
-        keys.any(|key| latest.find_validator(&key).is_none())
-    };
-    let replaced_count = (0..parameters.validator_count).filter(is_replaced).count();
-    match replaced_count + parameters.confirmation_threshold() <= parameters.quorum() {
-        true if latest.index() == index => RosterState::Current,
-        true => RosterState::Unknown,
-        false => RosterState::Retired,
-    }
+    RosterState::new(schedule, signer_epochs, get_current_epoch_index(schedule))
 }
 
 fn get_current_epoch_index(schedule: &Schedule) -> EpochIndex {
@@ -147,10 +126,8 @@ impl<'a> Verifier<'a> {
     /// Returns the receipt, and whether a source other than itself names its validators.
     async fn verify_receipt(&mut self, receipt: Receipt) -> Result<(VerifiedReceipt, bool)> {
         let (receipt, is_authority_confirmed) = self.verify_signatures(receipt).await?;
-        let signed = self.schedule.merge_excerpt(&receipt.to_receipt().records)?;
-        let index = receipt.certificate().epoch;
-        let epochs = [index, index.saturating_add(1)].map(|index| signed.get_epoch(index));
-        match self.fetch_roster_state(&Vec::from_iter(epochs.into_iter().flatten())).await? {
+        let epochs = RosterState::list_signer_epochs(&self.schedule, &receipt)?;
+        match self.fetch_roster_state(&epochs).await? {
             RosterState::Current => {}
             RosterState::Retired if !self.args.offline => {
                 self.confirm_report(receipt.guarantee()).await?
@@ -164,19 +141,19 @@ impl<'a> Verifier<'a> {
     /// Fails unless the current validators have certified `guarantee`, or its retention has ended.
     async fn confirm_report(&mut self, guarantee: &VerifiedGuarantee) -> Result<()> {
         let (path, client) = (self.args.receipt.display(), self.get_client()?);
-        let describe_error = || {
-            format!("cannot confirm {path}, whose signers are retired; retry, or pass --offline")
-        };
-        let head = client.fetch_ledger_head().await.with_context(describe_error)?;
-        let results = client.check_certified(std::slice::from_ref(guarantee)).await;
-        match results.with_context(describe_error)?[0] {
-            None if guarantee.anchor_slot() < head.get_complete_start() => {
-                self.mark_unconfirmed("its anchor slot has expired")
+        match client.confirm_report(guarantee).await {
+            Ok(true) => {}
+            Ok(false) => self.mark_unconfirmed("its anchor slot has expired"),
+            Err(coreguard_client::Error::DeniedReceipt(_)) => {
+                bail!(
+                    "the validators deny the report of {path}, so retired keys may have forged it"
+                )
             }
-            result => ensure!(
-                result.with_context(describe_error)?,
-                "the validators deny the report of {path}, so retired keys may have forged it"
-            ),
+            Err(error) => {
+                return Err(error).context(format!(
+                    "cannot confirm {path}, whose signers are retired; retry, or pass --offline"
+                ));
+            }
         }
         Ok(())
     }
@@ -208,7 +185,7 @@ impl<'a> Verifier<'a> {
                 return Ok((receipt.verify_unconfirmed(&self.schedule)?, false));
             }
             Err(ReceiptError::UnconfirmedValidators(_)) => {
-                match self.get_client()?.verify_receipt(receipt).await {
+                match self.get_client()?.verify_receipt_signatures(receipt).await {
                     Err(coreguard_client::Error::Receipt(error)) => Err(error),
                     result => Ok(result.with_context(|| {
                         format!(

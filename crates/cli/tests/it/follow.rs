@@ -252,3 +252,21 @@ fn final_order_resumes_and_its_proof_verifies_offline() {
     workspace.write_file("proof", contents);
     workspace.assert_failure(&format!("verify {NETWORK} proof"), 1, "not a valid finality proof");
 }
+
+#[test]
+fn follower_of_an_idle_core_exits_once_its_reader_has_left() {
+    let workspace = Workspace::new();
+    let _devnet = workspace.start_devnet("--slot-ms 1000");
+    for options in ["", "--final --cursor cursor"] {
+        let (socket_reader, socket) = UnixStream::pair().unwrap();
+        let (pipe_reader, pipe) = std::io::pipe().unwrap();
+        drop((socket_reader, pipe_reader));
+        for output in [OwnedFd::from(socket), pipe.into()] {
+            let mut command =
+                workspace.build_command(&format!("follow {NETWORK} --core 0 {options}"));
+            let mut process = Process(command.stdout(output).spawn().unwrap());
+            wait_until(|| process.0.try_wait().unwrap().is_some());
+            assert!(process.0.wait().unwrap().success());
+        }
+    }
+}

@@ -1,5 +1,7 @@
 //! Reads the data of archived packages, and verifies it against their guarantees.
 
+mod parents;
+
 use bytes::Bytes;
 use coreguard_coding::Exports;
 use coreguard_protocol::{Package, VerifiedGuarantee, messages::GuaranteeKey};

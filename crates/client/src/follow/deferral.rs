@@ -83,14 +83,23 @@ impl Follower {
         let lookups = importers.iter().map(|each| self.find_exporters(each, import_keys).boxed());
         let lookups = stream::iter(Vec::from_iter(lookups)).buffered(MAX_CONCURRENT_FETCHES);
         let (results, mut unresolved): (Vec<_>, _) = (lookups.collect().boxed().await, Vec::new());
+        let first_retained = match self.client.get_ledger_head() {
+            Some(head) => head.get_complete_start(),
+            None => self
+                .client
+                .parameters()
+                .get_oldest_retained_anchor(self.client.recovery.get_retention_slot()),
+        };
         for (importer, result) in importers.iter().zip(results) {
             if result.as_ref().is_none_or(|found| found.iter().any(Vec::is_empty)) {
                 unresolved.push(importer.into());
             }
             let (mut exporters, filter) =
                 (result.unwrap_or_default().concat(), self.cursor.filter());
+            // Validators still store an expired exporter, which is before the start of a new cursor.
             exporters.retain(|each| {
-                filter.cores.contains(&each.core())
+                each.anchor_slot() >= first_retained
+                    && filter.cores.contains(&each.core())
                     && filter.is_match(each)
                     && !self.is_known(&each.into())
             });

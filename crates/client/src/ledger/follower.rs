@@ -426,7 +426,7 @@ impl LedgerFollower {
         let results = join_all(Vec::from_iter(reads)).await;
         for (index, result) in results.into_iter().enumerate() {
             match result {
-                Ok(guarantee) => _ = self.guarantees.insert(Entry::from(&guarantee), guarantee),
+                Ok(guarantee) => self.add_guarantee(guarantee),
                 Err(_) if index > 0 => {}
                 Err(error) if error.is_archive_fault() => return Err(error),
                 Err(error) => {
@@ -461,7 +461,13 @@ impl LedgerFollower {
             // It selects another validator, and shows whether the report has expired.
             let _ = client.sample_ledger_heads().await;
         }
-        let found = found.into_iter().map(|guarantee| (Entry::from(&guarantee), guarantee));
-        self.guarantees.extend(found.filter(|(entry, _)| entries.contains(entry)));
+        found.retain(|guarantee| entries.contains(&guarantee.into()));
+        found.into_iter().for_each(|guarantee| self.add_guarantee(guarantee));
+    }
+
+    /// `guarantee` must be that of a selected step.
+    fn add_guarantee(&mut self, guarantee: VerifiedGuarantee) {
+        self.client.parent_cache.insert_root(guarantee.segments_root());
+        self.guarantees.insert(Entry::from(&guarantee), guarantee);
     }
 }

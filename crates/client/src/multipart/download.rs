@@ -88,7 +88,7 @@ impl Client {
     ) -> Result<Bytes, FileError> {
         let receipt = run_blocking(Pool::Short, move || receipt.read_part(part_index)).await?;
         let fetch = async {
-            let receipt = self.verify_receipt(receipt).await?;
+            let receipt = self.verify_receipt_signatures(receipt).await?;
             self.fetch_file_range(receipt.guarantee(), range, source).await
         };
         fetch.await.map_err(|error| match error {

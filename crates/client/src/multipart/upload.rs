@@ -186,7 +186,7 @@ impl Upload<'_> {
         let (client, journal) = (self.client, self.journal.clone());
         let (extent, receipt) =
             run_scoped_job(Pool::Short, move || journal.find_receipt(root)).await?;
-        let receipt = client.verify_receipt(receipt).await.ok()?;
+        let receipt = client.verify_receipt_signatures(receipt).await.ok()?;
         let guarantee = receipt.guarantee();
         let is_usable = get_file_len(guarantee) == Some(part_len)
             && is_built_by(guarantee.report(), self.header.builder)

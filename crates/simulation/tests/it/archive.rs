@@ -2,6 +2,8 @@
 
 #![allow(clippy::unwrap_used, reason = "a panic fails the test")]
 
+mod backlogs;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     io,

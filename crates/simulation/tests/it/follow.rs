@@ -1072,3 +1072,21 @@ fn nearby_lister_of_invented_reports_before_the_boundary_stops_no_follower() {
         assert_eq!(next_package.await.unwrap().unwrap().package_hash(), package.hash());
     });
 }
+
+#[test]
+fn new_follower_omits_the_expired_exporter_of_a_recent_package() {
+    let mut config = ClusterConfig::new(1, 6);
+    config.parameters.retention_slots = 16;
+    run_with(config, async |cluster| {
+        let parent = certify_small(cluster, 0).await;
+        let expiry_slot = cluster.parameters().get_expiry_slot(parent.signed.anchor_slot);
+        cluster.wait_for_slot(expiry_slot - 3).await;
+        let child = cluster.prepare(0, PackageBuilder::compute(1).import(parent.hash(), 0));
+        certify(cluster, &child).await;
+        cluster.wait_for_slot(expiry_slot + 4).await;
+        let (client, filter) =
+            (cluster.create_client(), PackageFilter { cores: [0].into(), builder: None });
+        let mut follower = client.follow(Cursor::new(client.network(), filter, 0)).unwrap();
+        assert_eq!(collect_hashes(cluster, &mut follower, 6).await, [child.hash()]);
+    });
+}

@@ -48,6 +48,9 @@ impl Exporter {
                 Err(error) => failures.push(format!("read by {key}: {error}")),
             }
         }
+        let root = GuaranteeKey::SegmentsRoot(self.package.exports.root().into());
+        let segment = client.fetch_durable_segments(root, &[0]).await;
+        failures.extend(segment.err().map(|error| format!("durable read by {root}: {error}")));
         for guarantee in &self.guarantees {
             let audit = client.audit(guarantee, Arc::new(BuiltinRefiner)).await;
             failures.extend(audit.err().map(|error| format!("audit: {error}")));
@@ -290,5 +293,26 @@ fn uncertified_honest_copies_of_its_segments_root_do_not_hide_a_package() {
         group.iter().for_each(|&host| cluster.get_host(host).behavior.lock().rewrite = None);
         cluster.wait_slots(60).await;
         exporter.check_usable_across_restart(cluster).await;
+    });
+}
+
+#[test]
+fn expired_package_does_not_hide_an_undecided_one_with_its_root() {
+    let mut config = ClusterConfig::new(1, 6);
+    config.parameters.retention_slots = 200;
+    run_with(config, async |cluster| {
+        let expired = cluster.prepare(0, build_publication());
+        certify(cluster, &expired).await;
+        // A later package in the same file delays the deletion.
+        cluster.wait_slots(6).await;
+        certify_small(cluster, 0).await;
+        let expiry_slot = cluster.parameters().get_expiry_slot(expired.signed.anchor_slot);
+        cluster.wait_for_slot(expiry_slot + 3).await;
+        let package = cluster.prepare(0, build_publication());
+        certify(cluster, &package).await;
+        cluster.kill(4..6);
+        let root = GuaranteeKey::SegmentsRoot(package.exports.root().into());
+        let found = cluster.create_client().find_durable_guarantee(root).await.unwrap();
+        assert_eq!(found.package_hash(), package.hash());
     });
 }

@@ -380,3 +380,29 @@ fn status_follows_the_offset_after_most_validators_were_replaced() {
         });
     }
 }
+
+/// The forged receipt is from another run of the same network, whose package this ledger never sees.
+#[test]
+fn receipt_that_only_retired_validators_know_does_not_verify() {
+    let (config, mut forged) = (ClusterConfig { epoch_count: 2, ..ClusterConfig::new(1, 6) }, None);
+    run_with(config.clone(), async |cluster| {
+        let package = prepare_small(cluster, 1);
+        forged = Some(certify(cluster, &package).await.to_receipt());
+    });
+    run_with(config, async |cluster| {
+        let package = prepare_small(cluster, 0);
+        let genuine = certify(cluster, &package).await.to_receipt();
+        let successors = Vec::from_iter((0..5).map(|index| cluster.replace_validator(index, 2)));
+        let end_slot = cluster.parameters().get_epoch_start(cluster.schedule.end_epoch());
+        cluster.append_record(100, |_| {});
+        cluster.publish_schedule().await;
+        cluster.restart(successors).await;
+        cluster.wait_for_slot(end_slot).await;
+
+        let (client, forged) = (cluster.create_client(), forged.unwrap());
+        client.verify_receipt_signatures(forged.clone()).await.unwrap();
+        let result = client.verify_receipt(forged).await;
+        assert!(matches!(result, Err(coreguard_client::Error::DeniedReceipt(_))), "{result:?}");
+        client.verify_receipt(genuine).await.unwrap();
+    });
+}

@@ -4,7 +4,7 @@
 
 use std::{iter::repeat, sync::Arc, time::Duration};
 
-use coreguard_client::{Client, Cursor, PackageBuilder, PackageFilter, Source};
+use coreguard_client::{Client, Cursor, Error, PackageBuilder, PackageFilter, Source};
 use coreguard_network::{TrafficClass, get_transfer_time, simulation::Link};
 use coreguard_protocol::{
     ChainView, Slot, codec,
@@ -297,5 +297,40 @@ fn concurrent_reads_of_one_client_all_succeed_on_a_slow_link() {
         }
         let reader = create_reader(cluster, 1);
         join_all(packages.iter().map(|package| time_read(&reader, package))).await;
+    });
+}
+
+#[test]
+fn thousands_of_concurrent_lookups_succeed_on_a_slow_link() {
+    run_with(ClusterConfig::new(1, 6), async |cluster| {
+        let package = certify_small(cluster, 0).await;
+        cluster.wait_slots(3).await;
+        let (client, key) = (cluster.create_client(), GuaranteeKey::Package(package.hash()));
+        cluster.network.set_link(*cluster.list_clients().end(), Link { mbit: 2, ..cluster.link });
+        let look_up = async || {
+            let guarantee = client.find_guarantee(key).await?;
+            assert_eq!(
+                client.check_certified(std::slice::from_ref(&guarantee)).await?,
+                [Some(true)]
+            );
+            client.collect_receipt(&guarantee).await
+        };
+        let results = join_all((0..2_000).map(|_| Box::pin(look_up()))).await;
+        let errors = Vec::from_iter(results.into_iter().filter_map(Result::err));
+        assert!(errors.is_empty(), "{} lookups failed: {}", errors.len(), errors[0]);
+    });
+}
+
+#[test]
+fn concurrent_lookups_wait_out_an_outage_together() {
+    run_with(ClusterConfig::new(1, 6), async |cluster| {
+        let (client, key) = (cluster.create_client(), GuaranteeKey::Package([1; 32].into()));
+        assert!(matches!(client.find_guarantee(key).await, Err(Error::NotFound(_))));
+        let kinds = &[kind::FIND_GUARANTEES];
+        (0..4).for_each(|host| cluster.stall_replies(host, kinds));
+        let start_time = Instant::now();
+        let results = join_all((0..320).map(|_| Box::pin(client.find_guarantee(key)))).await;
+        assert!(results.iter().all(|result| matches!(result, Err(Error::Recovery(_)))));
+        assert!(start_time.elapsed() < Duration::from_secs(30), "{:?}", start_time.elapsed());
     });
 }

@@ -189,3 +189,25 @@ fn predecessor_is_needed_until_its_successor_has_a_package_with_few_holders() {
         }
     });
 }
+
+/// With 12 validators, R is only a third, so the other two thirds can let a readable package expire.
+#[test]
+fn side_of_a_partition_serves_a_package_only_if_it_cannot_expire() {
+    for holder_count in [4, 5] {
+        run_with(ClusterConfig::new(1, 12), async |cluster| {
+            let (package, group) = (prepare_small(cluster, 0), cluster.get_guarantors(0));
+            let others =
+                [&group[..], &list_non_guarantors(cluster, 0)].concat().split_off(holder_count);
+            cluster.kill(others.clone());
+            let client = cluster.create_client();
+            submit_to(&client, group[0], &package.signed).await.unwrap_err();
+            let found = client.find_durable_guarantee(GuaranteeKey::Package(package.hash())).await;
+            let settled_slot = cluster.parameters().get_settled_slot(package.signed.anchor_slot);
+            cluster.wait_for_slot(settled_slot + 1).await;
+            cluster.restart(others).await;
+            let result = resume(cluster, &package).await;
+            assert_eq!(result.is_ok(), holder_count == 5, "{result:?}");
+            assert_eq!(found.is_ok(), result.is_ok(), "{holder_count} holders: {found:?}");
+        });
+    }
+}
