@@ -16,6 +16,13 @@ An independent tester of the builder's tools found it (D13), with `chains/test_a
 | Only ask the validators sooner | They keep roots for two retention periods. In the measurement, audits of release 0.4.0 stopped giving complete lines as the history aged. It also costs a request to every validator for each block. |
 | Trust a package hash once this client has audited it | Concurrent audits finish in any order, and a resumed follower has no first audited parent, so none of its later blocks would count. |
 
-**Tests.** `audit_of_an_archived_block_waits_for_no_lookup_of_its_parent` in the simulation fails without the fix, at 967 ms for each block. It requires under 50 ms with a round trip of 220 ms, after the first page of events. `store_that_hides_a_second_report_of_a_parent_verifies_no_mapping` guards the rule for hashes.
+**Tests.** `audit_of_an_archived_block_waits_for_no_lookup_of_its_parent` in the simulation fails without the fix, at 967 ms for each block. It requires under 100 ms with a round trip of 220 ms. Its first bound was 50 ms, which is what the simulation's random job times alone add up to. `store_that_hides_a_second_report_of_a_parent_verifies_no_mapping` guards the rule for hashes.
+
+**Measured.** `follow --final --audit --json --archive` read a chain of published 1 MB blocks from a directory, over two retention periods after its last block. That was one host with six validators and a load above 90, the development build against release 0.4.0, in three alternating runs that include the command's start. The target makes 2 blocks per second. These blocks have no PVM refine, and S3 was not measured.
+
+| Blocks per second | 0.4.0, 10 blocks | Now, 120 blocks |
+|---|---|---|
+| Import by segments root | 1.1, 1.1, 1.1 | 64, 51, 101 |
+| Import by package hash | 1.0, 1.0, 1.1 | 67, 77, 67 |
 
 **Cost.** An import by package hash reads three more objects. Imports by hash in the first 64 events of a late archive are left to the validators.
