@@ -8,7 +8,7 @@ groups:
         for: 2m
         labels: { severity: critical }
         annotations:
-          summary: The authority does not answer scrapes. The network ends one horizon after it stops.
+          summary: The authority does not answer scrapes. Signing pauses one horizon after it stops.
       - alert: CoreguardAuthorityNotReady
         expr: coreguard_authority_ready == 0
         for: 5m

@@ -208,7 +208,8 @@ class Client:
     async def verify_receipt(self, contents: bytes) -> Receipt:
         """Verifies a receipt file against the records that validators hold.
 
-        Raises `InvalidDataError`, or `UnavailableError` if no validator has the records.
+        If its signers have retired, the current validators must confirm its report, unless that
+        has expired. Raises `InvalidDataError`, or `UnavailableError` if too few validators answer.
         """
         return await run_call(self._client.verify_receipt(contents))
 
