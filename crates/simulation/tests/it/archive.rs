@@ -17,6 +17,7 @@ use coreguard_client::{
     ArchiveError, ArchiveProgress, ArchiveSelection, ArchiveStore, ArchiveWriter, Client, Error,
     LedgerCursor, PackageBuilder, PackageFilter, Source,
 };
+use coreguard_coding::hash_many;
 use coreguard_ledger::{
     CertifiedHeader, CoreHistory, EventRange, EventSource, EventTrees, RangeAnswer, RangeQuery,
     RangeStart, ReadAnswer, Span,
@@ -334,6 +335,28 @@ fn writer_reports_a_fork_but_not_a_validator_that_is_behind() {
         post_packages(cluster, 1).await;
         let result = open_writer(cluster, &store).await.copy_to_head().await;
         assert!(matches!(result, Err(Error::LedgerFork { core: 0, .. })), "{result:?}");
+    });
+}
+
+#[test]
+fn evm_proof_of_an_archived_package_has_the_present_voters() {
+    run_with(ClusterConfig { epoch_count: 4, ..create_config() }, async |cluster| {
+        let (store, packages) = (Arc::new(MemoryStore::default()), post_packages(cluster, 7).await);
+        copy_core(cluster, &store).await;
+        replace_all_validators(cluster).await;
+        wait_for_deletion(cluster, 6).await;
+        // The validators supply the links that the archive lacks.
+        post_packages(cluster, 4).await;
+        let client = create_reader(cluster, &store);
+        let present = client.fetch_ledger_head().await.unwrap();
+        for package in &packages {
+            let key = GuaranteeKey::Package(package.hash());
+            let guarantee = client.find_archived_guarantee(key).await.unwrap();
+            let (proof, _) = client.wait_for_evm_proof((&guarantee).into()).await.unwrap();
+            let verified = proof.verify(&cluster.schedule).unwrap();
+            assert_eq!(verified.event.entry.package_hash, package.hash().0);
+            assert!(verified.header.get_position() >= present.get_position());
+        }
     });
 }
 
@@ -936,5 +959,143 @@ fn follower_of_two_cores_starts_where_a_late_archive_has_both() {
             reader.follow_ledger(LedgerCursor::new(reader.network(), filter, 0)).unwrap();
         let first = timeout(TIMEOUT, follower.next_package()).await.unwrap().unwrap();
         assert_eq!(first.guarantee.package_hash(), package.hash());
+    });
+}
+
+#[test]
+fn false_gap_that_ends_with_an_unselected_event_hides_no_history() {
+    run_with(create_config(), async |cluster| {
+        let (store, mut packages) =
+            (Arc::new(MemoryStore::default()), post_packages(cluster, 2).await);
+        let (client, builder) = (cluster.create_client(), Some(SigningKey::new([7; 32]).public()));
+        let selection = ArchiveSelection { builder, first_slot: 0 };
+        let mut writer = ArchiveWriter::open(&client, store.clone(), 0, selection).await.unwrap();
+        cluster.wait_slots(3).await;
+        packages.extend(post_packages(cluster, 1).await);
+        writer.copy_to_head().await.unwrap();
+        wait_for_deletion(cluster, 2).await;
+        let paths = ["/events/0/0", "/events/0/1"].map(|suffix| store.find_path(suffix));
+        store.unreadable_paths.lock().extend(paths);
+        writer.schedule_verification();
+        writer.copy_to_head().await.unwrap();
+        assert_eq!(writer.progress().lost.first(), Some(&(0..2)));
+        store.unreadable_paths.lock().clear();
+        let hashes = follow_core(&create_reader(cluster, &store), 0, 1).await;
+        assert_eq!(hashes.unwrap(), list_hashes(&packages[..1]));
+    });
+}
+
+#[test]
+fn fork_overwrites_no_record_even_if_the_last_one_is_unreadable() {
+    run_with(create_config(), async |cluster| {
+        let base = Arc::new(MemoryStore::default());
+        post_packages(cluster, 3).await;
+        copy_core(cluster, &base).await;
+        swap_first_events(cluster, &base, &[]);
+        for has_new_event in [false, true] {
+            let store = base.copy();
+            store.unreadable_paths.lock().insert(store.find_path("/events/0/2"));
+            let mut writer = open_writer(cluster, &store).await;
+            match has_new_event {
+                true => drop(post_packages(cluster, 1).await),
+                false => writer.schedule_verification(),
+            }
+            let result = writer.copy_to_head().await;
+            assert!(matches!(result, Err(Error::LedgerFork { core: 0, .. })), "{result:?}");
+            for path in (0..3).map(|index| base.find_path(&format!("/events/0/{index}"))) {
+                assert!(store.objects.lock()[&path] == base.objects.lock()[&path], "{path}");
+            }
+        }
+    });
+}
+
+#[test]
+fn unreadable_last_record_makes_no_gap() {
+    run_with(create_config(), async |cluster| {
+        let store = Arc::new(MemoryStore::default());
+        post_packages(cluster, 2).await;
+        copy_core(cluster, &store).await;
+        wait_for_deletion(cluster, 1).await;
+        let paths = ["/events/0/0", "/events/0/1"].map(|suffix| store.find_path(suffix));
+        store.unreadable_paths.lock().extend(paths);
+        assert!(copy_core(cluster, &store).await.lost.is_empty());
+    });
+}
+
+#[test]
+fn failed_read_hides_no_dispute() {
+    run_with(create_config(), async |cluster| {
+        let (base, package) = (Arc::new(MemoryStore::default()), prepare_small(cluster, 0));
+        let (pair, slot) = (cluster.get_pair(0), package.signed.anchor_slot);
+        let forgeries =
+            [(); 2].map(|()| cluster.forge(&package, RepeatedKey::PackageHash, pair, slot));
+        FaultyPeer::start(cluster, pair[0]).distribute(Route::Push, &forgeries).await;
+        cluster.restart([pair[0]]).await;
+        follow_core(&cluster.create_client(), 1, 2).await.unwrap();
+        copy_core(cluster, &base).await;
+        // The state after a batch that has ended with the first report.
+        let locations_path = base.find_path(&to_hex(&package.hash())[4..]);
+        let fields =
+            (ArchiveSelection::default(), 0..1_u64, [const { Vec::<Range<u64>>::new() }; 2]);
+        let checksum = hash_many(&[&codec::encode(&(0_u16, &fields))])[0];
+        let progress = (base.find_path("/progress"), codec::encode(&(fields, checksum)));
+        let locations = (locations_path.clone(), codec::encode(&vec![(0_u16, 0_u64)]));
+        base.objects.lock().extend([progress, locations]);
+
+        for path in [locations_path, base.find_path("/events/0/0")] {
+            let store = base.copy();
+            store.unreadable_paths.lock().insert(path.clone());
+            let mut writer = open_writer(cluster, &store).await;
+            assert_eq!(writer.progress().indices, 0..1);
+            writer.copy_to_head().await.unwrap();
+            store.unreadable_paths.lock().clear();
+            let (client, key) =
+                (create_reader(cluster, &store), GuaranteeKey::Package(package.hash()));
+            let result = client.find_archived_guarantee(key).await;
+            assert!(matches!(result, Err(Error::Disputed(_))), "{path}: {result:?}");
+        }
+    });
+}
+
+#[test]
+fn late_archive_keeps_its_start_in_a_verification_and_without_its_progress() {
+    run_with(create_config(), async |cluster| {
+        post_packages(cluster, 3).await;
+        wait_for_deletion(cluster, 2).await;
+        let (base, packages) = (Arc::new(MemoryStore::default()), post_packages(cluster, 3).await);
+        let expected = copy_core(cluster, &base).await;
+        wait_for_deletion(cluster, 5).await;
+
+        let (interrupted, rebuilt) = (base.copy(), base.copy());
+        *interrupted.remaining_put_count.lock() = Some(1);
+        let mut writer = open_writer(cluster, &interrupted).await;
+        writer.schedule_verification();
+        writer.copy_to_head().await.unwrap_err();
+        rebuilt.objects.lock().remove(&base.find_path("/progress"));
+        assert_eq!(copy_core(cluster, &rebuilt).await, expected);
+        for store in [interrupted, rebuilt] {
+            let hashes = follow_core(&create_reader(cluster, &store), 0, 3).await;
+            assert_eq!(hashes.unwrap(), list_hashes(&packages));
+        }
+    });
+}
+
+#[test]
+fn late_puts_of_a_writer_without_the_report_replace_no_complete_record() {
+    let mut config = create_config();
+    config.parameters.retention_slots = 200;
+    run_with(config, async |cluster| {
+        let (late, packages) = (Arc::new(MemoryStore::default()), post_packages(cluster, 1).await);
+        let store = late.copy();
+        copy_core(cluster, &store).await;
+        for host in cluster.list_hosts() {
+            cluster.stall_replies(host, &[kind::FIND_GUARANTEES, kind::GET_REPORT]);
+        }
+        assert!(copy_core(cluster, &late).await.pending.contains(&0));
+        // That writer has died before its progress.
+        late.objects.lock().retain(|path, _| !path.ends_with("/progress"));
+        store.objects.lock().extend(late.objects.lock().clone());
+        let key = GuaranteeKey::Package(packages[0].hash());
+        create_reader(cluster, &store).find_archived_guarantee(key).await.unwrap();
     });
 }
