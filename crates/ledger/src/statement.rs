@@ -78,6 +78,16 @@ impl Statement {
         Payload::new(&(b"coreguard_ledger_statement", head_hash, self))
     }
 
+    /// Returns this statement without its claims and seals.
+    pub(crate) fn to_abstention(&self) -> Self {
+        Self {
+            claims: self.claims.iterate_values().map(|_| Claim::Unknown).collect(),
+            lagging_cores: self.lagging_cores.iterate_values().map(|_| true).collect(),
+            sealed_end: 0,
+            has_deleted: self.has_deleted,
+        }
+    }
+
     pub(crate) fn is_well_formed(&self, entry_count: usize, core_count: CoreIndex) -> bool {
         self.claims.has_len(entry_count) && self.lagging_cores.has_len(core_count.into())
     }

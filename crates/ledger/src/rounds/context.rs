@@ -6,7 +6,7 @@ use coreguard_protocol::{Public, ValIndex};
 use rand::seq::IteratorRandom;
 use rand_chacha::ChaCha8Rng;
 
-use super::{Effects, Host, Recipient, Record, View};
+use super::{Effects, Host, Recipient, Record, View, timing::Backoff};
 use crate::{
     Ballot, Certificate, Envelope, KeyAnnouncement, Message, Round, Signatures, State, Subject,
     VoterSecret, collector::SignatureCollector, keys::Payload,
@@ -25,6 +25,7 @@ pub struct Outbox {
     pub rng: ChaCha8Rng,
     /// The raw time and the network's time when the first height after the head's time began.
     pub clock_sample: Option<(Duration, Duration)>,
+    pub backoff: Backoff,
     /// The voters that have sent an invalid certificate, which no correct one does.
     forgers: BTreeSet<Public>,
     /// The voters in whose BLS signatures a leader has found an invalid one. Each of those costs pairing
@@ -39,6 +40,7 @@ impl Outbox {
             own_messages: Vec::new(),
             rng,
             clock_sample: None,
+            backoff: Backoff::default(),
             forgers: BTreeSet::new(),
             suspects: BTreeSet::new(),
         }

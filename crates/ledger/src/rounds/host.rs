@@ -39,6 +39,12 @@ pub trait Host {
     /// `None` if it cannot tell.
     fn find_shard(&self, entry: &Entry) -> Option<bool>;
 
+    /// Returns whether the validator will keep the events of the next block. Otherwise it claims and
+    /// seals nothing, so that most validators have each event.
+    fn can_store_events(&self) -> bool {
+        true
+    }
+
     /// Returns whether `validator` is known to be down. A wrong answer costs only time.
     fn is_unreachable(&self, validator: &Public) -> bool;
 }

@@ -10,7 +10,7 @@ use crate::{Height, Round, State, tree::hash_value};
 /// them are in one round of 10^15.
 pub const CANDIDATE_COUNT: u32 = 32;
 /// The time after which a voter sends its round change to the next candidate.
-pub const ATTEMPT_INTERVAL: Duration = Duration::from_secs(1);
+const ATTEMPT_INTERVAL: Duration = Duration::from_secs(1);
 /// How often a condition of the host is checked again.
 pub const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -25,6 +25,7 @@ const MIN_PROPOSAL_TIMEOUT: Duration = Duration::from_millis(750);
 const TIMEOUT_PER_ROUND: Duration = Duration::from_millis(500);
 /// Rounds after this one take as long as it does.
 const MAX_BACKOFF_ROUND: Round = 120;
+const MAX_EXTRA_TIME: Duration = Duration::from_secs(60);
 /// Each voter that a quorum needs without a BLS key adds about 450 bytes to what the leader sends to
 /// every voter, and 0.4 ms to what each verifies. At 1,023 voters, the first block has 17 s more.
 const TIMEOUT_PER_MISSING_KEY: Duration = Duration::from_millis(25);
@@ -97,5 +98,36 @@ pub fn get_block_delay(state: &State, network_time: Option<Duration>) -> Duratio
         Duration::ZERO
     } else {
         interval.saturating_sub(age.unwrap_or_default())
+    }
+}
+
+/// Lengthens a voter's timeouts while the network is slow. See `journal/round-timeouts.md`.
+///
+/// They grow by half after each round that has failed although its leader proposed, or whose round
+/// change was slow too. A silent leader causes neither. Later heights keep what their predecessor's
+/// last round has needed, so one fast block ends the effect of slow or faulty leaders.
+#[derive(Clone, Copy, Default)]
+pub struct Backoff {
+    /// Added to the timeout of each step of a round.
+    pub extra_time: Duration,
+}
+
+impl Backoff {
+    /// Returns the time after which a voter sends its round change to the next candidate. If several
+    /// candidates get a quorum, they split the contributions, and the round fails.
+    pub fn get_attempt_interval(self) -> Duration {
+        ATTEMPT_INTERVAL + self.extra_time
+    }
+
+    /// Notes a failed round, whose round change has taken `change_time`.
+    pub fn record_failure(&mut self, has_proposal: bool, change_time: Duration) {
+        if has_proposal || change_time > self.get_attempt_interval() * 3 / 2 {
+            self.extra_time = MAX_EXTRA_TIME.min(self.extra_time * 3 / 2 + ATTEMPT_INTERVAL);
+        }
+    }
+
+    /// Notes a round that has decided, and whose longest step has taken `step_time`.
+    pub fn record_decision(&mut self, step_time: Duration) {
+        self.extra_time = self.extra_time.min((2 * step_time).saturating_sub(MIN_PROPOSAL_TIMEOUT));
     }
 }

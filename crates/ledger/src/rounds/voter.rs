@@ -11,7 +11,7 @@ use super::{
     context::Context,
     leader::Leader,
     locks::LockRules,
-    timing::{self, ATTEMPT_INTERVAL, CANDIDATE_COUNT, select_leader},
+    timing::{self, CANDIDATE_COUNT, select_leader},
 };
 use crate::{
     Ballot, Certificate, CertifiedBlock, Contribution, Message, Proposal, Round, SignedStatement,
@@ -41,6 +41,11 @@ struct RoundState {
     deadline: Duration,
     /// The candidate for the next round that gets it.
     attempt: u32,
+    /// When the voter sent its first round change.
+    timeout_time: Option<Duration>,
+    /// When it began to wait for the leader's next step, and the longest of its earlier waits.
+    step_start: Duration,
+    max_step_time: Duration,
     has_contributed: bool,
     has_signed_common: bool,
     proposal: Option<CurrentProposal>,
@@ -224,21 +229,33 @@ impl Voter {
             true => context.now,
             false => {
                 timing::get_proposal_deadline(context.state, round, context.now, self.due_time)
+                    + context.outbox.backoff.extra_time
             }
         };
+        self.round.step_start = context.now.max(self.due_time);
+    }
+
+    fn get_step_deadline(&self, context: &Context) -> Duration {
+        let timeout = timing::get_round_timeout(context.state, self.get_round());
+        context.now + timeout + context.outbox.backoff.extra_time
     }
 
     /// Notes a step of the leader.
     fn extend_deadline(&mut self, context: &Context) {
-        self.round.deadline =
-            context.now + timing::get_round_timeout(context.state, self.get_round());
+        let step_start = std::mem::replace(&mut self.round.step_start, context.now);
+        self.round.max_step_time =
+            self.round.max_step_time.max(context.now.saturating_sub(step_start));
+        self.round.deadline = self.get_step_deadline(context);
     }
 
     fn send_contribution(&mut self, context: &mut Context) {
         let (state, has_listed_key) = (context.state, context.has_listed_key());
         let statement = self.statement.get_or_insert_with(|| {
             let draft = context.view.holdings.lock().draft_statement(state);
-            let statement = draft.complete(|entry| context.host.find_shard(entry));
+            let mut statement = draft.complete(|entry| context.host.find_shard(entry));
+            if !context.host.can_store_events() {
+                statement = statement.to_abstention();
+            }
             SignedStatement::new(statement, &state.hash(), &context.identity.secret, has_listed_key)
         });
         let holdings = context.view.holdings.lock();
@@ -269,8 +286,7 @@ impl Voter {
             return;
         }
         // The leader may ask before the block is due.
-        let timeout = timing::get_round_timeout(context.state, self.get_round());
-        self.round.deadline = self.round.deadline.max(context.now + timeout);
+        self.round.deadline = self.round.deadline.max(self.get_step_deadline(context));
         if self.statement.as_ref().is_some_and(|own| own.statement.implies(common, context.state)) {
             let payload = common.to_payload(&context.state.hash());
             let signature = context.identity.secret.sign(&payload, context.has_listed_key());
@@ -432,6 +448,8 @@ impl Voter {
             }
             Subject::Precommit(hash) => match self.find_candidate(context, hash) {
                 Some(candidate) => {
+                    self.extend_deadline(context);
+                    context.outbox.backoff.record_decision(self.round.max_step_time);
                     let block =
                         Arc::new(CertifiedBlock { block: candidate.block.clone(), certificate });
                     self.decision =
@@ -443,6 +461,14 @@ impl Voter {
     }
 
     fn enter_round(&mut self, context: &mut Context, certificate: Certificate) {
+        // More time does not help a block that this voter refuses.
+        let has_proposal = self.round.proposal.as_ref().is_some_and(|each| match each.assembly {
+            Assembly::MissingEntries(..) | Assembly::MissingBlock(_) => true,
+            Assembly::Valid(_) => self.rules.has_prevoted(),
+            Assembly::Invalid => false,
+        });
+        let change_time = context.now - self.round.timeout_time.unwrap_or(context.now);
+        context.outbox.backoff.record_failure(has_proposal, change_time);
         self.rules.enter_round(certificate.ballot.round);
         context.log_record(Record::Round(certificate.clone().into()));
         self.round = RoundState { certificate: Some(certificate), ..RoundState::default() };
@@ -525,7 +551,8 @@ impl Voter {
             context.send_to_voter(index, Message::Status(self.get_round()));
         }
         context.forget_forger();
-        self.round.deadline = context.now + ATTEMPT_INTERVAL;
+        self.round.timeout_time.get_or_insert(context.now);
+        self.round.deadline = context.now + context.outbox.backoff.get_attempt_interval();
     }
 }
 

@@ -65,6 +65,51 @@ fn starved_leader_delays_its_block_by_less_than_one_interval() {
     assert!(intervals[BLOCK_COUNT - 1] < Duration::from_millis(2_000), "{intervals:?}");
 }
 
+/// Returns the times of the next `block_count` blocks.
+async fn measure_next_blocks(cluster: &Cluster, block_count: usize) -> Vec<Duration> {
+    let mut intervals = Vec::new();
+    for _ in 0..block_count {
+        let (height, start) = (get_height(cluster), Instant::now());
+        while get_height(cluster) == height {
+            assert!(start.elapsed() < Duration::from_secs(600), "the ledger has halted");
+            sleep(Duration::from_millis(50)).await;
+        }
+        intervals.push(start.elapsed());
+    }
+    println!("{intervals:?}");
+    intervals
+}
+
+/// A round has six messages in a row, or four syncs.
+#[test]
+fn timeouts_adapt_to_slow_disks_and_links_and_return_to_normal() {
+    for (sync_ms, delay_ms) in [(1_500, 10), (3_000, 10), (0, 1_500), (1_000, 1_000)] {
+        let config = ClusterConfig { block_ms: Some(1_000), ..ClusterConfig::new(1, 12) };
+        run_with(config, async |cluster| {
+            let set_delays = |sync_ms, delay_ms| {
+                let link = Link { delay: Duration::from_millis(delay_ms), ..cluster.link };
+                for host in cluster.list_hosts() {
+                    cluster.set_sync_delay(host, Duration::from_millis(sync_ms));
+                    cluster.network.set_link(host, link);
+                }
+            };
+            cluster.wait_slots(1).await;
+            set_delays(sync_ms, delay_ms);
+            let intervals = measure_next_blocks(cluster, 12).await;
+            let round_time = Duration::from_millis(4 * sync_ms + 6 * delay_ms);
+            let mean = intervals[2..].iter().sum::<Duration>() / 10;
+            assert!(intervals.iter().all(|&interval| interval < 5 * round_time), "{intervals:?}");
+            assert!(mean < round_time * 3 / 2, "{intervals:?}");
+
+            set_delays(0, 10);
+            measure_next_blocks(cluster, 4).await;
+            set_ledger_muted(cluster, 0..1, true);
+            let intervals = measure_next_blocks(cluster, BLOCK_COUNT).await;
+            assert!(intervals.iter().all(|interval| interval.as_secs() < 4), "{intervals:?}");
+        });
+    }
+}
+
 #[test]
 fn rounds_open_no_streams() {
     run_with(
