@@ -257,6 +257,38 @@ fn refill_uses_most_of_a_link_that_is_slower_than_repair_mbit() {
 }
 
 #[test]
+fn handover_over_a_slow_link_needs_no_repairer_and_follows_the_ledger() {
+    let config = ClusterConfig { epoch_count: 2, block_ms: Some(1_000), ..build_config(6) };
+    run_with(config, async |cluster| {
+        let packages = certify_slots(cluster, 8, 12_000_000).await;
+        let successor = cluster.replace_validator(0, 100);
+        cluster.publish_schedule().await;
+        cluster.wait_for_slot(cluster.parameters().get_epoch_start(2) - 2).await;
+        let request_count = Arc::new(AtomicUsize::new(0));
+        let counter = request_count.clone();
+        cluster.get_host(successor).behavior.lock().rewrite =
+            Some(Box::new(move |context, message| {
+                let is_request = context.kind == kind::REPAIR_SHARDS && context.is_initiator;
+                counter.fetch_add(is_request.into(), Ordering::Relaxed);
+                Some(message)
+            }));
+        cluster.link = Link { mbit: 10, ..cluster.link };
+        cluster.restart([successor]).await;
+        cluster.wait_slots(1).await;
+        let get_height = |host| crate::ledger::get_head(cluster, host).height;
+        let (start, mut max_lag) = (Instant::now(), 0);
+        while !cluster.has_shards(successor, &packages) {
+            assert!(start.elapsed() < Duration::from_secs(300), "the handover has not ended");
+            max_lag = get_height(1).saturating_sub(get_height(successor)).max(max_lag);
+            sleep(Duration::from_secs(1)).await;
+        }
+        let request_count = request_count.load(Ordering::Relaxed);
+        println!("{:?}, {request_count} requests, {max_lag} blocks behind", start.elapsed());
+        assert!(request_count == 0 && max_lag < 5);
+    });
+}
+
+#[test]
 fn false_lengths_of_a_target_count_against_repair_mbit_and_fail_no_other_target() {
     const LIAR: HostIndex = 17;
     const REPAIR_MBIT: u32 = 2;
