@@ -141,8 +141,8 @@ impl Client {
             return Ok(anchor_slot);
         }
         let proven_slot = match Box::pin(self.poll_ledger_head()).await {
-            // Release 0.3.0 has no ledger, and an upgrade changes its clients first.
-            Err(Error::LedgerUnavailable) if self.get_ledger_head().is_none() => {
+            // Release 0.3.0 has no ledger. An upgrade changes its clients first, and a rollback last.
+            Err(Error::LedgerUnavailable) => {
                 let epoch = Box::pin(self.fetch_confirmed_epoch()).await?;
                 Box::pin(self.limit_to_retention(&epoch, slot, |head| head.retained_start)).await?
             }

@@ -197,7 +197,7 @@ impl Follower {
         };
         let end_slot = *listed_end.as_ref().unwrap_or(&closed.end_slot);
         if let Some(slot) = required_slot.filter(|_| end_slot > closed.end_slot) {
-            self.check_listed_slot(&epoch, slot.max(closed.end_slot)).await?;
+            self.check_listed_slot(&epoch, head, slot.max(closed.end_slot)).await?;
         }
         // If too few validators list the open slots, events still show what the ledger has certified.
         let is_near_head = head.is_some_and(|head| {
@@ -237,12 +237,11 @@ impl Follower {
         Ok(())
     }
 
-    /// Returns `None` before the ledger's first block, and while it is unknown whether the schedule has
-    /// ended, since the last known validators may have been replaced.
+    /// Returns `None` if the validators have no ledger, as before its first block or after a rollback,
+    /// and while it is unknown whether the schedule has ended, since they may have been replaced.
     async fn fetch_head(&self) -> Result<Option<Header>, Error> {
         match self.client.fetch_ledger_head().boxed().await {
-            Err(Error::UnknownEpoch { .. }) => Ok(None),
-            Err(Error::LedgerUnavailable) if self.client.get_ledger_head().is_none() => Ok(None),
+            Err(Error::UnknownEpoch { .. } | Error::LedgerUnavailable) => Ok(None),
             result => result.map(Some),
         }
     }
@@ -293,12 +292,17 @@ impl Follower {
     }
 
     /// Fails if `first_slot` has expired during its listing, in which validators then omit its reports.
-    async fn check_listed_slot(&self, epoch: &Epoch, first_slot: Slot) -> Result<(), Error> {
+    async fn check_listed_slot(
+        &self,
+        epoch: &Epoch,
+        head: Option<Header>,
+        first_slot: Slot,
+    ) -> Result<(), Error> {
         let (client, parameters) = (&self.client, self.client.parameters());
         if first_slot >= parameters.get_oldest_retained_anchor(client.get_current_slot() + 1) {
             return Ok(());
         }
-        let Some(head) = client.get_ledger_head() else {
+        let Some(head) = head else {
             return self
                 .check_expiry(Some(first_slot), self.find_retained_start(epoch, None).await?);
         };

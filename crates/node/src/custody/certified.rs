@@ -42,6 +42,7 @@ const GUARANTEES_PER_REPAIR_STEP: usize = 64;
 pub(super) struct Head {
     summaries: Vec<CoreSummary>,
     pub closed_end: Slot,
+    complete_start: Slot,
     /// The head's slot, if the ledger is neither halted nor behind with its entries.
     pub current_slot: Option<Slot>,
 }
@@ -129,6 +130,7 @@ impl Synchronizer {
             Head {
                 summaries: cores.map(|core| state.get_core_summary(core)).collect(),
                 closed_end,
+                complete_start: state.header().complete_start,
                 current_slot: is_current.then(|| state.get_slot()),
             }
         })
@@ -177,6 +179,9 @@ impl Walker {
                 run_blocking(pool, move || (self.read_events(is_sweep_due), self)).await;
             if let Err(error) = self.copy_absent().await.and(has_read) {
                 tracing::debug!(%error, "cannot compare the store with the ledger's events");
+            } else if synchronizer.peers.is_connected_to_two_thirds() {
+                // An earlier release may have deleted these everywhere, so only the sweep asks again.
+                self.absent = self.absent.split_off(&ListPosition::from_slot(head.complete_start));
             }
             synchronizer.wait_for_inventory().await;
         }

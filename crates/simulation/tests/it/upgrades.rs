@@ -4,12 +4,13 @@
 
 use std::sync::Arc;
 
-use coreguard_client::{PackageBuilder, Source, Verdict};
-use coreguard_protocol::{SCATTER_SLOTS, SegmentTreeRoot, Slot, codec, messages::kind};
+use coreguard_client::{Cursor, PackageBuilder, PackageFilter, Source, Verdict};
+use coreguard_protocol::{ChainView, SCATTER_SLOTS, SegmentTreeRoot, Slot, codec, messages::kind};
 use coreguard_refine::BuiltinRefiner;
 use coreguard_simulation::{Cluster, ClusterConfig, FaultyPeer, HostIndex, TestPackage};
 
 use crate::{
+    follow::collect_hashes,
     ledger_halts::{halt_ledger, remove_ledger, resume_ledger},
     support::*,
 };
@@ -188,6 +189,64 @@ fn package_that_was_deleted_during_a_rollback_is_not_called_expired() {
             assert_eq!(fetch_verdict(&unsubmitted).await, Verdict::Expired);
         });
     }
+}
+
+#[test]
+fn certified_package_that_was_deleted_during_a_rollback_fails_no_listing() {
+    run_with(build_config(), async |cluster| {
+        let deleted = certify_small(cluster, 0).await;
+        cluster.wait_slots(60).await;
+        let retained = certify_small(cluster, 0).await;
+        cluster.wait_slots(30).await;
+        halt_ledger(cluster);
+        cluster.wait_slots(RETENTION_SLOTS - 80).await;
+        let deleted_end = cluster.parameters().get_oldest_retained_anchor(cluster.get_slot());
+        cluster.kill(cluster.list_hosts());
+        cluster.wait_slots(1).await;
+        for host in cluster.list_hosts() {
+            cluster.open_store(host).expire(deleted_end).unwrap();
+            remove_files(cluster, host, &["state/custody-cursor"]);
+        }
+        resume_ledger(cluster);
+        cluster.restart(cluster.list_hosts()).await;
+        cluster.wait_slots(20).await;
+
+        assert!(get_retained_start(cluster, 0) <= deleted.signed.anchor_slot);
+        let client = cluster.create_client();
+        let listed = client.list_guarantees(0, 0..Slot::MAX).await.unwrap();
+        assert_eq!(
+            Vec::from_iter(listed.iter().map(|each| each.package_hash())),
+            [retained.hash()]
+        );
+        for host in &cluster.hosts {
+            assert_eq!(host.get_status().unwrap().custody.unsynced_slot_count, 0);
+        }
+    });
+}
+
+#[test]
+fn running_follower_continues_after_a_rollback() {
+    run_with(build_config(), async |cluster| {
+        let filter = PackageFilter { cores: [0].into(), builder: None };
+        let cursor = Cursor::new(cluster.schedule.network(), filter, 0);
+        let client = cluster.create_client();
+        let mut follower = client.follow(cursor).unwrap();
+        let first = certify_small(cluster, 0).await;
+        assert_eq!(collect_hashes(cluster, &mut follower, 10).await, [first.hash()]);
+        // Like release 0.3.0, the validators then refuse all reads of the ledger.
+        cluster.kill(cluster.list_hosts());
+        cluster.list_hosts().for_each(|host| remove_files(cluster, host, &["ledger/"]));
+        halt_ledger(cluster);
+        cluster.restart(cluster.list_hosts()).await;
+        assert!(cluster.wait_until_signing(10).await);
+        // The follower also passes the retention of the slots that it had not seen closed.
+        for _ in 0..4 {
+            assert_eq!(collect_hashes(cluster, &mut follower, RETENTION_SLOTS / 3).await, []);
+            let package = certify_small(cluster, 0).await;
+            assert_eq!(collect_hashes(cluster, &mut follower, 10).await, [package.hash()]);
+        }
+        assert_eq!(client.find_first_retained_anchor(0).await.map(drop).ok(), Some(()));
+    });
 }
 
 #[test]
