@@ -63,7 +63,7 @@ The larger run has 10 million events, which is 0.3% of a full history. A full on
 
 - No scrub reads the events, so damage is found only by a query or by a peer's request.
 - A gap also hides some proofs of earlier events, because their audit paths cover it. Their other queries work.
-- While the disk refuses writes, memory keeps 131,072 events beyond the refused batch. If that happens on every validator at once, later events are lost for good.
+- While the disk refuses writes, memory keeps 131,072 events beyond the refused batch. The validator then [helps to decide nothing](bugs/full-disks-lose-events.md).
 
 ## The checkpointed log
 

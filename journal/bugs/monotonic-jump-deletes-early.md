@@ -1,6 +1,6 @@
 # A jump of the monotonic clocks deleted data up to eight slots early
 
-The author of the ledger's retention knew of it, and `clock_jump_shortens_retention_by_at_most_eight_slots` tests the bound. **Deletion is fixed. The early end of reads is open.**
+The author of the ledger's retention knew of it, and `clock_jump_shortens_retention_by_at_most_eight_slots` tests the bound. Deletion was fixed first, and then the early end of reads.
 
 **Cause.** No validator can tell such a jump from a slow block, so a block adds up to eight slots or block intervals to the running time, and `retained_start` follows. Deletion waited only for 1/32 of the retention, which is less than eight slots for a retention below 256.
 
@@ -28,4 +28,6 @@ The author of the ledger's retention knew of it, and `clock_jump_shortens_retent
 | `retention::refills_in_the_first_retention_period_do_not_delay_deletion` | 150 | 10 slots | 14 |
 | `upgrades::upgrade_of_all_validators_at_once_does_not_delay_deletion` | 150 | 18 or 29 slots | 22 or 33 |
 
-**What remains.** Reads, imports and listings still end with `retained_start`, so up to eight slots early. From a retention of 8,000 slots, the 0.1% that correct leaders discount covers that (calculated). `retention::jump_of_the_monotonic_clocks_ends_no_reads_early` is the expected failure. A leader could omit from its step the time by which its own timer was late. That would still count up to one interval, and a lying leader could count eight. It was not built.
+**Reads.** Reads, imports and listings end with `retained_start`, so they still ended up to eight slots early. A validator now reads its raw clock twice per slot, and omits a step of over a slot and 2 s from the time that it counts as a leader. A jump thus counts for nothing, like a pause of the leader. `retention::jump_of_the_monotonic_clocks_ends_no_reads_early` was an expected failure, and now passes. The upper bound of `…_deletes_nothing_early` has moved by the eight slots that no longer count.
+
+**What remains.** A shorter jump counts. A lying leader of the block after a jump can still count up to eight slots, so the delay of deletion stays. Voters could refuse that block only by a new rule of validity.

@@ -28,7 +28,8 @@ pub enum Error {
     OtherNetwork,
     #[error(
         "no schedule record covers epoch {epoch}: the schedule ends before epoch {end_epoch}; \
-         check the local clock and that the network's authority is running"
+         check the local clock and that the network's authority is running, or name a bootstrap \
+         peer if most validators of the network file have been replaced"
     )]
     UnknownEpoch { epoch: EpochIndex, end_epoch: EpochIndex },
     #[error(

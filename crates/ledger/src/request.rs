@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use coreguard_protocol::{
-    CoreIndex, Hash, Slot,
+    CoreIndex, EpochIndex, Hash, Slot,
     codec::{Decode, Encode},
 };
 
@@ -11,7 +11,7 @@ use crate::{AuthorityUpdate, CertifiedBlock, Entry, Envelope, Position, Read, Sn
 
 /// The longest request, which is a whole block with the record of its origin.
 pub const MAX_REQUEST_LEN: usize = 4 << 20;
-/// The longest reply, which is a snapshot with every pending entry that a state may keep.
+/// The longest reply in one message. Only [`Request::GetUpdatePart`] transfers a longer snapshot.
 pub const MAX_REPLY_LEN: usize = 256 << 20;
 /// The most queries of [`Request::GetEvents`], with which it is still a small message.
 pub const MAX_EVENT_QUERIES: usize = 64;
@@ -36,7 +36,7 @@ pub enum Request {
     CheckRegistered(Slot),
     /// The reply has an optional [`EventRange`](crate::EventRange) for each query.
     GetEvents(Vec<EventQuery>),
-    /// The only request that a client may send. The reply is a [`ReadReply`](crate::ReadReply).
+    /// From anyone. The reply is a [`ReadReply`](crate::ReadReply).
     Read(Read),
     /// From the authority. The reply is a [`VoterLock`](crate::VoterLock).
     GetLock,
@@ -44,6 +44,21 @@ pub enum Request {
     Recover(Vec<Arc<CertifiedBlock>>),
     /// The reply is the acceptor's [`Position`] and the hash of its head.
     GetHeadHash,
+    /// As [`Self::GetUpdate`], for an update of any length. The reply has the update's ID and length,
+    /// and then a message with its next bytes. Release 0.4.0 refuses this and the later requests as malformed.
+    GetUpdatePart {
+        /// The position and the hash of the initiator's head.
+        head: (Position, Hash),
+        /// A longer update is refused as oversize.
+        max_len: u64,
+        /// The ID and the offset at which an earlier reply is continued.
+        start: Option<(Hash, u64)>,
+    },
+    /// The reply is the acceptor's [`Position`], and about the length of its snapshot as a `u64`.
+    GetSnapshotLen,
+    /// From anyone. The reply is that to [`ReadQuery::Schedule`](crate::ReadQuery::Schedule), of an
+    /// earlier head that has later records than this epoch's, and more than a third of its signers.
+    GetRosterProof(EpochIndex),
 }
 
 /// Asks for up to `max_count` events of `core` that directly precede the index `end`.
@@ -64,6 +79,11 @@ pub enum Update {
     Snapshot(Box<Snapshot>),
     /// As `Snapshot`, while the head is an authority block.
     Authority(Arc<AuthorityUpdate>),
+}
+
+impl Update {
+    /// The length of each part of an encoded snapshot but the last.
+    pub const PART_LEN: usize = 1 << 20;
 }
 
 /// The result of [`Holdings::list_assurable`](crate::Holdings::list_assurable).

@@ -7,16 +7,20 @@
 //!
 //! A proof counts at once only if more than a third of the present roster, or of the last one that
 //! is known, have signed or sent it. Otherwise 24 validators of that roster get 3 s to send other
-//! records, and if any does, all are asked. Only if no record has such a proof do the unknown
-//! validators decide, for the record with the most senders. A validator that has a head takes that
-//! record only from a bootstrap peer.
+//! records, and if any does, all are asked. If no record has such a proof, that of unknown
+//! validators counts, for the record with the most senders, but only if one of these vouches for it:
+//!
+//! - A bootstrap peer.
+//! - Earlier heads that lead from the known roster to its signers, each with more than a third of the
+//!   roster that the one before it proves.
+//! - A third of the known roster, if nobody sends another record. `network recover` may leave no more.
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use coreguard_ledger::{Header, Read, ReadAnswer, ReadQuery, ReadReply, Request, VoterKeys};
 use coreguard_protocol::{
-    ChainView, EpochIndex, Hash, PeerDetails, Roster, Schedule, Validator, codec,
+    ChainView, Epoch, EpochIndex, Hash, PeerDetails, Public, Roster, Schedule, Validator, codec,
     messages::{MAX_SMALL_MESSAGE_LEN, ScheduleRequest, kind},
 };
 use coreguard_request::{
@@ -30,14 +34,20 @@ use crate::{Recovery, ScheduleFetcher, schedule::PAGE_TIMEOUT};
 
 /// After this time, a further sender of a page is asked for its head.
 const HEDGE_DELAY: Duration = Duration::from_millis(500);
+/// How long the senders of a page may take for all earlier heads that prove its signers.
+const ROSTER_PROOFS_TIMEOUT: Duration = Duration::from_secs(30);
 
-/// A [`Read`]. The limit admits the hashes of half a million records.
+/// A request whose reply is a [`ReadReply`]. The limit admits the hashes of half a million records.
 struct ReadHead;
 
 impl Method for ReadHead {
     const KIND: u8 = kind::LEDGER;
     type Request = Encoded<Request, MAX_SMALL_MESSAGE_LEN>;
     type Reply = Raw<{ 16 << 20 }>;
+}
+
+fn create_read(query: ReadQuery) -> Request {
+    Request::Read(Read { min_position: Default::default(), wait_ms: 0, query })
 }
 
 /// A header that a quorum of the validators of its `voter_epoch` has signed, by the sender's records.
@@ -49,21 +59,28 @@ pub struct VerifiedHead {
     pub has_known_signers: bool,
     /// The hashes of the final records from the requested epoch on.
     pub(crate) record_hashes: BTreeSet<Hash>,
+    signers: Vec<Public>,
+}
+
+/// Returns whether `signers` include more than a third of the validators of `epoch`.
+fn has_signers_of(schedule: &Schedule, signers: &[Public], epoch: &Epoch) -> bool {
+    let count = signers.iter().filter(|key| epoch.find_validator(key).is_some()).count();
+    count >= schedule.parameters().confirmation_threshold()
 }
 
 impl ScheduleFetcher {
     /// Returns the header that `peer` claims as its head, without any check.
     pub async fn fetch_claimed_header(&self, peer: &PeerDetails) -> Option<Header> {
-        Some(self.read_head(peer, ReadQuery::Head).await?.head.header)
+        Some(self.read_head(peer, create_read(ReadQuery::Head)).await?.head.header)
     }
 
     /// Returns the head of `peer`, or `None` if it sends no valid one. It adds no record.
     pub async fn fetch_verified_head(&self, peer: &PeerDetails) -> Option<VerifiedHead> {
-        self.fetch_record_proof(peer, EpochIndex::MAX, 0, self.schedule.clone()).await
+        let request = create_read(ReadQuery::Schedule(EpochIndex::MAX));
+        self.fetch_record_proof(peer, request, 0, self.schedule.clone()).await
     }
 
-    async fn read_head(&self, peer: &PeerDetails, query: ReadQuery) -> Option<ReadReply> {
-        let request = Request::Read(Read { min_position: Default::default(), wait_ms: 0, query });
+    async fn read_head(&self, peer: &PeerDetails, request: Request) -> Option<ReadReply> {
         let reply = call::<ReadHead>(&self.endpoint, peer, self.class, &request);
         let reply = timeout(PAGE_TIMEOUT, reply).await.ok()?.ok()?;
         run_blocking(Pool::Short, move || codec::decode(&reply).ok()).await
@@ -74,12 +91,12 @@ impl ScheduleFetcher {
     async fn fetch_record_proof(
         &self,
         peer: &PeerDetails,
-        first_epoch: EpochIndex,
+        request: Request,
         min_known_epoch: EpochIndex,
         signed: Arc<Schedule>,
     ) -> Option<VerifiedHead> {
         let ReadReply { head, answer: ReadAnswer::Schedule(announcements, suffix) } =
-            self.read_head(peer, ReadQuery::Schedule(first_epoch)).await?
+            self.read_head(peer, request).await?
         else {
             return None;
         };
@@ -96,17 +113,39 @@ impl ScheduleFetcher {
             head.verify(&network_id, keys.voters()).ok()?;
             *known_keys = Some(keys);
             let known = schedule.get_latest_epoch(voter_epoch.max(min_known_epoch));
-            let known_count = (head.signatures.iterate_signers())
-                .map(|index| &roster.validators[usize::from(index)].ed25519)
-                .filter(|key| known.find_validator(key).is_some())
-                .count();
+            let get_key = |index| roster.validators[usize::from(index)].ed25519;
+            let signers = Vec::from_iter(head.signatures.iterate_signers().map(get_key));
             (suffix.compute_hash() == header.schedule_hash).then(|| VerifiedHead {
                 header,
-                has_known_signers: known_count >= schedule.parameters().confirmation_threshold(),
+                has_known_signers: has_signers_of(&schedule, &signers, &known),
                 record_hashes: suffix.record_hashes.into_iter().collect(),
+                signers,
             })
         })
         .await
+    }
+
+    /// Returns `Some` if earlier heads of `peer` lead from the validators of `known` to the signers of
+    /// `head`. `signed` is as in [`Self::fetch_record_proof`].
+    async fn verify_roster_proofs(
+        &self,
+        peer: &PeerDetails,
+        mut known: Arc<Epoch>,
+        head: &VerifiedHead,
+        mut signed: Arc<Schedule>,
+    ) -> Option<()> {
+        while !has_signers_of(&signed, &head.signers, &known) {
+            let request = Request::GetRosterProof(known.index());
+            let proof = self.fetch_record_proof(peer, request, 0, signed.clone()).await?;
+            let last_epoch = proof.header.schedule_end_epoch.checked_sub(1)?;
+            let epoch = last_epoch.min(head.header.voter_epoch);
+            (epoch > known.index() && has_signers_of(&signed, &proof.signers, &known))
+                .then_some(())?;
+            signed = self.fetch_signed_epoch(peer, epoch, signed).await;
+            proof.record_hashes.get(&signed.find_record(epoch)?.compute_hash())?;
+            known = signed.get_epoch(epoch)?;
+        }
+        Some(())
     }
 
     /// Returns `schedule` with the record of `epoch`, if `peer` has a signed one. That record need not be
@@ -154,8 +193,8 @@ pub(crate) struct UnprovenPage {
     signed: Arc<Schedule>,
     /// A head that has the first new record.
     head: Option<VerifiedHead>,
-    /// Whether the last known roster has been asked for the page.
-    is_polled: bool,
+    /// How many of the last known roster have sent the page, once all have been asked for it.
+    pub holder_count: Option<usize>,
 }
 
 impl UnprovenPage {
@@ -184,12 +223,13 @@ impl Recovery {
         let ((first_epoch, hash), signed) = run_blocking(Pool::Short, find_record).await?;
         let epoch = self.parameters().get_epoch_index(self.get_slot());
         let fetch_proof = async |peer| {
-            let head = fetcher.fetch_record_proof(peer, first_epoch, epoch, signed.clone()).await;
+            let request = create_read(ReadQuery::Schedule(first_epoch));
+            let head = fetcher.fetch_record_proof(peer, request, epoch, signed.clone()).await;
             head.filter(|head| head.record_hashes.contains(&hash))
         };
         let requests = Fanout::new(Vec::from_iter(page.senders.iter().map(fetch_proof)), 1);
         let head = requests.widen_every(HEDGE_DELAY).collect_answers(1).await.pop();
-        let mut unproven = UnprovenPage { page, signed, head, is_polled: false };
+        let mut unproven = UnprovenPage { page, signed, head, holder_count: None };
         let is_inserted = match &unproven.head {
             Some(head) if head.has_known_signers => {
                 fetcher.insert_records(&unproven.page, Some(head)).await;
@@ -212,8 +252,27 @@ impl Recovery {
         unproven: &mut UnprovenPage,
     ) -> bool {
         let roster = fetcher.schedule.get_last_record().roster;
-        !std::mem::replace(&mut unproven.is_polled, true)
-            && self.insert_if_held(fetcher, &unproven.page, &roster).await
+        if unproven.holder_count.is_some() {
+            return false;
+        }
+        let result = self.insert_if_held(fetcher, &unproven.page, &roster).await;
+        unproven.holder_count = result.err();
+        result.is_ok()
+    }
+
+    /// Returns whether a sender of `unproven` has earlier heads that prove the signers of its head.
+    pub(crate) async fn has_roster_proofs(
+        &self,
+        fetcher: &ScheduleFetcher,
+        unproven: &UnprovenPage,
+    ) -> bool {
+        let UnprovenPage { page, signed, head: Some(head), .. } = unproven else { return false };
+        let epoch = self.parameters().get_epoch_index(self.get_slot());
+        let known = fetcher.schedule.get_latest_epoch(epoch.max(head.header.voter_epoch));
+        let verify = |peer| fetcher.verify_roster_proofs(peer, known.clone(), head, signed.clone());
+        let requests = Fanout::new(Vec::from_iter(page.senders.iter().map(verify)), 1);
+        let answers = requests.widen_every(HEDGE_DELAY).collect_answers(1);
+        timeout(ROSTER_PROOFS_TIMEOUT, answers).await.is_ok_and(|answers| !answers.is_empty())
     }
 
     /// Inserts the page if the validators that it names itself prove it, and returns whether they do.
@@ -222,26 +281,29 @@ impl Recovery {
         fetcher: &ScheduleFetcher,
         bootstrap_peers: &[PeerDetails],
         UnprovenPage { page, signed, head, .. }: &UnprovenPage,
+        includes_following_pages: bool,
     ) -> bool {
         if let Some(head) = head {
             fetcher.insert_records(page, Some(head)).await;
-            self.insert_following_pages(fetcher, page, head, bootstrap_peers).await;
+            if includes_following_pages {
+                self.insert_following_pages(fetcher, page, head, bootstrap_peers).await;
+            }
             return true;
         }
         let epoch = self.parameters().get_epoch_index(self.get_slot());
         let signed = fetcher.fetch_signed_epoch(&page.senders[0], epoch, signed.clone()).await;
         let roster = signed.get_latest_epoch(epoch).roster().clone();
         roster.validators != fetcher.schedule.get_last_record().roster.validators
-            && self.insert_if_held(fetcher, page, &roster).await
+            && self.insert_if_held(fetcher, page, &roster).await.is_ok()
     }
 
-    /// Inserts `page` if more than a third of `roster` send it, and returns whether they do.
+    /// Inserts `page` if more than a third of `roster` send it. Otherwise the error has their count.
     async fn insert_if_held(
         &self,
         fetcher: &ScheduleFetcher,
         page: &Page,
         roster: &Roster,
-    ) -> bool {
+    ) -> Result<(), usize> {
         let ask = |peer: PeerDetails| async move {
             let has_page = page.senders.iter().any(|sender| sender.id == peer.id)
                 || fetcher.request_page(&peer, page.request).await.ok()?.starts_with(&page.bytes);
@@ -251,11 +313,12 @@ impl Recovery {
             fetcher.list_other_peers(&roster.validators),
             self.parameters().confirmation_threshold(),
         );
-        let is_held = self.ask_sample(peers, threshold, ask).await.len() >= threshold;
-        if is_held {
-            fetcher.insert_records(page, None).await;
+        let holder_count = self.ask_sample(peers, threshold, ask).await.len();
+        if holder_count < threshold {
+            return Err(holder_count);
         }
-        is_held
+        fetcher.insert_records(page, None).await;
+        Ok(())
     }
 }
 

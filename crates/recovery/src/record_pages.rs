@@ -42,10 +42,10 @@ impl Recovery {
         head: &VerifiedHead,
         bootstrap_peers: &[PeerDetails],
     ) {
-        // With `needs_known_signers`, only a bootstrap peer may supply records of unknown signers.
         let (mut senders, others): (Vec<_>, Vec<_>) =
             inserted.senders.iter().partition(|sender| contains_peer(bootstrap_peers, sender));
-        if senders.is_empty() || !fetcher.needs_known_signers {
+        // If a bootstrap peer has vouched for `inserted`, another sender may have forged `head`.
+        if senders.is_empty() || head.has_known_signers {
             senders.extend(others);
         }
         let pages = fetch_pages(fetcher, &senders, inserted.request, head).await;

@@ -171,25 +171,28 @@ impl Recovery {
         mut pages: Vec<UnprovenPage>,
     ) {
         pages.sort_by_key(|each| Reverse(each.page.senders.len()));
-        let is_admitted = |each: &UnprovenPage| {
-            !fetcher.needs_known_signers
-                || each.page.senders.iter().any(|sender| contains_peer(bootstrap_peers, sender))
-        };
-        // Asking the whole known roster is costly, and only needed to choose or if no other proof counts.
         let longest = pages.iter().map(|each| &each.page.bytes).max_by_key(|bytes| bytes.len());
-        let is_contradicted = |each: &UnprovenPage| {
-            longest.is_some_and(|longest| !longest.starts_with(&each.page.bytes))
-        };
-        if pages.iter().any(|each| is_contradicted(each) || !is_admitted(each)) {
+        let is_contested = longest
+            .is_some_and(|longest| pages.iter().any(|each| !longest.starts_with(&each.page.bytes)));
+        let is_vouched = join_all(pages.iter().map(async |each| {
+            each.page.senders.iter().any(|sender| contains_peer(bootstrap_peers, sender))
+                || self.has_roster_proofs(fetcher, each).await
+        }))
+        .await;
+        // Asking the whole known roster is costly, and only needed to choose or if no other proof counts.
+        if is_contested || is_vouched.contains(&false) {
             for page in &mut pages {
                 if self.insert_held_records(fetcher, page).await {
                     return;
                 }
             }
         }
-        for page in &pages {
-            if is_admitted(page)
-                && self.insert_self_proven_records(fetcher, bootstrap_peers, page).await
+        // No quorum has signed the records of `network recover`, which leaves at least this many voters.
+        let min_holder_count =
+            usize::from(self.parameters().validator_count) + 1 - self.parameters().quorum();
+        for (page, is_vouched) in pages.iter().zip(is_vouched) {
+            if (is_vouched || !is_contested && page.holder_count >= Some(min_holder_count))
+                && self.insert_self_proven_records(fetcher, bootstrap_peers, page, is_vouched).await
             {
                 return;
             }

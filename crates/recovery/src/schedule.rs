@@ -1,5 +1,7 @@
 //! Requests schedule records from peers (CE 233).
 
+mod updates;
+
 use std::{cmp::Ordering, sync::Arc, time::Duration};
 
 use bytes::Bytes;
@@ -51,8 +53,6 @@ pub struct ScheduleFetcher {
     pub endpoint: Endpoint,
     pub schedule: Arc<Schedule>,
     pub class: TrafficClass,
-    /// Whether records that no bootstrap peer sends need a proof by more than a third of a known roster.
-    pub needs_known_signers: bool,
     /// The BLS keys of the last verified head.
     pub(crate) voter_keys: Arc<parking_lot::Mutex<Option<VoterKeys>>>,
     /// The first epoch of the last signed record that its senders could not prove to be final.
@@ -65,15 +65,7 @@ impl ScheduleFetcher {
     /// Creates a fetcher whose requests have traffic class `class`.
     pub fn new(endpoint: Endpoint, schedule: Arc<Schedule>, class: TrafficClass) -> Self {
         let (voter_keys, unproven_epoch, search_lock) = Default::default();
-        Self {
-            endpoint,
-            schedule,
-            class,
-            needs_known_signers: false,
-            voter_keys,
-            unproven_epoch,
-            search_lock,
-        }
+        Self { endpoint, schedule, class, voter_keys, unproven_epoch, search_lock }
     }
 
     /// Returns a missing epoch for which a peer has sent a signed record without a proof.

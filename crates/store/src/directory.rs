@@ -8,6 +8,7 @@
 //! | `state/tagged-connection-ids` | That a release after 0.3.0 has run here | Any unknown connection gets a stateless reset for 10 minutes |
 //! | `state/lost-end` | The slot before which the store has lost records | A damaged file counts as a new loss |
 //! | `state/ledger-inherited` | The undecided entries that the predecessor held | They are read again if the predecessor still answers |
+//! | `state/roster-proofs` | One signed head for each third of the validators that was replaced | Other validators prove those replacements |
 //! | `state/expired-roots-SLOT-NUMBER` | The hash and segments root of each deleted shard in 120 bytes, and the root of each expired event in 40, for another retention period | Audits of importers rely on the other validators |
 //! | `state/indexed-events` | The events whose roots are in those files | The roots of all expired events are added again |
 //! | `state/running-time` | The retention time that an earlier release reached. Only the ledger's first block uses it. | The oldest stored slot stands in, so deletion may be late |

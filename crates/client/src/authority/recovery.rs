@@ -18,8 +18,8 @@ use std::{
 };
 
 use coreguard_ledger::{
-    BlockError, CertifiedBlock, Height, MAX_BLOCK_RECORDS, MAX_REPLY_LEN, MAX_REQUEST_LEN,
-    Position, Request, State, Subject, Update, VoterLock,
+    BlockError, CertifiedBlock, Height, MAX_BLOCK_RECORDS, MAX_REPLY_LEN, MAX_REQUEST_LEN, Request,
+    State, Subject, Update, VoterLock,
 };
 use coreguard_network::TrafficClass;
 use coreguard_protocol::{
@@ -37,7 +37,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::{Authority, AuthorityError, Target, check_clock, check_key, check_target};
 use crate::{Client, client::REQUEST_TIMEOUT};
 
-/// It admits the transfer of a large snapshot, and a validator's own poll of the voters.
+/// It admits the transfer of the blocks, and a validator's own poll of the voters.
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(60);
 /// How long the new voters may take for their first block. Without listed BLS keys, a round is slow.
 const RESUME_TIMEOUT: Duration = Duration::from_secs(180);
@@ -359,7 +359,7 @@ impl Client {
                 break;
             };
             asked_keys.push(validator.ed25519);
-            let (id, fetched) = (validator.to_peer().id, self.fetch_state(validator).await);
+            let (id, fetched) = (validator.to_peer().id, self.fetch_state(validator, locks).await);
             if let Some((state, blocks)) = fetched
                 && Some(state.header().get_position()) > position
             {
@@ -376,9 +376,18 @@ impl Client {
     async fn fetch_state(
         &self,
         validator: &Validator,
+        locks: &Locks,
     ) -> Option<(State, Vec<Arc<CertifiedBlock>>)> {
-        let request = Request::GetUpdate(Position::default(), Default::default());
-        let update = self.query_ledger(validator, &request, TRANSFER_TIMEOUT).await?;
+        let (fetcher, peer, head) =
+            (&self.schedule_fetcher, validator.to_peer(), Default::default());
+        let update = match fetcher.fetch_short_update(&peer, head).await.ok()? {
+            Some(update) => update,
+            None => {
+                let mut others = Vec::from_iter(locks.values().map(|(other, _)| other.to_peer()));
+                self.shuffle(&mut others);
+                fetcher.fetch_long_update(&peer, head, &others).await.ok()?
+            }
+        };
         let schedule = self.schedule.clone();
         run_blocking(Pool::Long, move || {
             let (snapshot, authority_update) = match &update {

@@ -35,6 +35,13 @@ pub struct Snapshot {
 }
 
 impl State {
+    /// Returns the length of those parts of a snapshot that can grow beyond a megabyte.
+    pub fn estimate_snapshot_len(&self) -> usize {
+        let entry_len = (Entry::default(), Registration::Certified).encoded_size();
+        (self.count_entries() + self.overview.listed.len()) * entry_len
+            + self.overview.schedule.encoded_size()
+    }
+
     /// Copies the state. `certificate` must be that of the head.
     pub fn to_snapshot(&self, certificate: Certificate) -> Snapshot {
         let Overview { header, listed, cores, marks, schedule, keys, .. } = &self.overview;

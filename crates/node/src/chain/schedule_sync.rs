@@ -7,19 +7,22 @@ use std::{sync::Arc, time::Duration};
 
 use coreguard_ledger::Header;
 use coreguard_protocol::{ChainView, EpochIndex, MAX_CLOCK_SKEW, PeerDetails, Schedule};
-use coreguard_recovery::ScheduleFetcher;
 use coreguard_runtime::{
     Backoff, Pool, get_approximate_deadline, run_blocking, run_durable_write, sleep_approximately,
 };
 use futures::future::join_all;
 use rand::{Rng, seq::IndexedRandom};
-use tokio::{sync::watch, time::timeout_at};
+use tokio::{
+    sync::watch,
+    time::{Instant, timeout_at},
+};
 
 use super::{Chain, ScheduleFollower, TimeFloorService};
 use crate::timing::CLOCK_CHECK_INTERVAL;
 
 /// Paces the search for a head while the clock is unconfirmed, or the head is unconfirmed or old.
 const HEAD_BACKOFF: Backoff = Backoff::new(CLOCK_CHECK_INTERVAL, Duration::from_secs(4));
+const WARNING_INTERVAL: Duration = Duration::from_secs(60);
 
 /// The last peer that has claimed further records, and their end.
 pub type Claim = watch::Sender<Option<(PeerDetails, EpochIndex)>>;
@@ -34,28 +37,33 @@ impl Chain {
 }
 
 impl ScheduleFollower {
-    /// A validator with a head knows a recent roster. Unknown validators must not overrule that.
-    fn get_fetcher(&self) -> ScheduleFetcher {
-        let mut fetcher = self.fetcher.clone();
-        fetcher.needs_known_signers = self.peers.chain.get_ledger_head().is_some();
-        fetcher
-    }
-
     /// Fetches the records that peers claim, and those of the head that the disk has lost.
     pub(super) async fn follow_claims(self: Arc<Self>) {
         let (chain, mut claims) = (&self.peers.chain, self.peers.chain.claim.subscribe());
+        let mut warning_time = Instant::now();
         loop {
             let deadline = get_approximate_deadline(CLOCK_CHECK_INTERVAL);
             let is_claimed = timeout_at(deadline, claims.changed()).await.is_ok();
             let claim = claims.borrow_and_update().clone().filter(|_| is_claimed);
             if let Some((peer, end_epoch)) = claim {
-                self.recovery.fetch_named_records(&self.get_fetcher(), &peer, 0..end_epoch).await;
+                self.recovery.fetch_named_records(&self.fetcher, &peer, 0..end_epoch).await;
+                if let Some(epoch) = self.fetcher.get_unproven_epoch()
+                    && chain.get_epoch_at(chain.get_current_slot()).is_none()
+                    && Instant::now() >= warning_time
+                {
+                    tracing::warn!(
+                        epoch,
+                        "too few known validators prove the schedule record of this epoch; if they \
+                         have been replaced, set bootstrap_peers"
+                    );
+                    warning_time = Instant::now() + WARNING_INTERVAL;
+                }
             }
             if let Some(head) = chain.get_ledger_head()
                 && head.schedule_end_epoch > chain.schedule.end_epoch()
                 && !self.add_final_offers(head).await
             {
-                self.search_records(&self.get_fetcher()).await;
+                self.search_records().await;
             }
         }
     }
@@ -75,9 +83,10 @@ impl ScheduleFollower {
         .await
     }
 
-    async fn search_records(&self, fetcher: &ScheduleFetcher) {
-        let search =
-            || self.recovery.search_records(fetcher, &self.bootstrap_peers, 0..EpochIndex::MAX);
+    async fn search_records(&self) {
+        let search = || {
+            self.recovery.search_records(&self.fetcher, &self.bootstrap_peers, 0..EpochIndex::MAX)
+        };
         while search().await == Some(true) {}
     }
 
@@ -89,7 +98,7 @@ impl ScheduleFollower {
             if chain.get_epoch_at(chain.get_current_slot()).is_none()
                 || !chain.agreement.is_confirmed()
             {
-                self.search_records(&self.get_fetcher()).await;
+                self.search_records().await;
             }
             sleep_approximately(chain.parameters().slot_duration()).await;
         }
@@ -189,7 +198,7 @@ impl ScheduleFollower {
             },
         );
         let Some(head) = head else { return false };
-        let mut fetcher = self.get_fetcher();
+        let mut fetcher = self.fetcher.clone();
         fetcher.schedule = run_blocking(Pool::Long, {
             let old = old.clone();
             move || {

@@ -44,7 +44,8 @@ impl Synchronizer {
                     && (is_ledger_current() || !is_confirmed)
                     && (self.peers.count_connections().live_count >= parameters.quorum()
                         || self.chain.get_ledger_head().is_none())
-                    && Instant::now() < wait_end
+                    // Guarantees would take most of a slow link from the snapshot.
+                    && (Instant::now() < wait_end || !is_confirmed && self.ledger.is_fetching_state())
                 {
                     continue;
                 }

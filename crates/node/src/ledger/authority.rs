@@ -18,22 +18,28 @@ use crate::request::RequestError;
 const CONCURRENT_POLL_COUNT: usize = 64;
 
 impl Ledger {
-    /// Returns the reply to a `request` of `peer`, whose key is the authority's.
+    /// Returns the messages of the reply to a `request` of `peer`, whose key is the authority's.
     pub(super) async fn answer_authority(
         self: &Arc<Self>,
         peer: PeerId,
         request: Bytes,
-    ) -> Result<Bytes, RequestError> {
-        Ok(match run_blocking(Pool::Short, move || codec::decode(&request)).await? {
+    ) -> Result<Vec<Bytes>, RequestError> {
+        let reply = match run_blocking(Pool::Short, move || codec::decode(&request)).await? {
             Request::Read(read) => self.encode_read(peer, read).await?,
-            Request::GetUpdate(position, hash) => self.encode_update(position, hash).await?,
+            Request::GetUpdate(position, hash) => self.encode_update((position, hash)).await?,
+            Request::GetUpdatePart { head, max_len, start } => {
+                return Ok(self.encode_update_part(head, max_len, start, true).await?.into());
+            }
+            Request::GetSnapshotLen => codec::encode(&self.updates.lock().snapshot_len),
+            Request::GetRosterProof(epoch) => self.encode_roster_proof(peer, epoch).await?,
             Request::GetLock => codec::encode(&self.run_command(Command::GetLock).await?),
             Request::Recover(blocks) => {
                 self.import_authority_blocks(blocks).await?;
                 Bytes::new()
             }
             _ => return Err(Reason::Forbidden.into()),
-        })
+        };
+        Ok(vec![reply])
     }
 
     async fn import_authority_blocks(

@@ -28,8 +28,6 @@ use super::{
     log::{Durability, LedgerLog},
 };
 
-/// A peer that is further behind gets a snapshot, which at full load has the size of 130 blocks.
-const RECENT_BLOCK_COUNT: usize = 32;
 const MAX_COMMANDS_PER_STEP: usize = 2_048;
 const OPEN_RETRY_DELAY: Duration = Duration::from_secs(1);
 const OPEN_ERROR_INTERVAL: Duration = Duration::from_secs(30);
@@ -194,9 +192,6 @@ impl Driver {
         } else if *ledger.durable_position.borrow() != self.replica.get_position() {
             ledger.durable_position.send_replace(self.replica.get_position());
         }
-        if !blocks.is_empty() {
-            ledger.updates.lock().clear();
-        }
         if !sync_peers.is_empty() {
             ledger.request_sync(sync_peers);
         }
@@ -204,22 +199,10 @@ impl Driver {
             if let Some(probe) = &ledger.handles.peers.chain.ledger_probe {
                 probe.observe_block(&block);
             }
-            let mut recent_blocks = ledger.recent_blocks.lock();
-            // Only an `AuthorityUpdate` proves such a block.
-            if block.block.is_authority_block() {
-                recent_blocks.clear();
-                continue;
-            }
-            let parent_hash = block.block.block.header.parent_hash;
-            if recent_blocks
-                .back()
-                .is_some_and(|last| last.block.header.compute_hash() != parent_hash)
-            {
-                recent_blocks.clear();
-            } else if recent_blocks.len() == RECENT_BLOCK_COUNT {
-                recent_blocks.pop_front();
-            }
-            recent_blocks.push_back(block.block);
+            ledger.updates.lock().add_block(block.block);
+        }
+        if ledger.updates.lock().snapshot_len.0 != self.replica.get_position() {
+            ledger.read_state(|state| ledger.updates.lock().set_head(state));
         }
         self.send_messages(messages);
         for key in probed_peers {

@@ -1,6 +1,7 @@
 //! Reports a valid block certificate that conflicts with this validator's chain.
 //!
-//! The validator continues, because retired keys can sign such a certificate at any time.
+//! The validator continues, because retired keys can sign such a certificate at any time. Only the recent
+//! blocks can be compared here, and `events` reports an older fork that has changed any event.
 
 use std::{
     sync::{Arc, atomic::Ordering},
@@ -14,6 +15,9 @@ use coreguard_recovery::ScheduleFetcher;
 use coreguard_runtime::sleep_approximately;
 
 use super::Ledger;
+
+pub(super) const CONFLICT_MESSAGE: &str = "a quorum has signed a block that conflicts with this validator's \
+    ledger; see \"A fork of the ledger\" in the operator guide";
 
 impl Ledger {
     /// Compares the head with a peer's once per slot while the ledger is halted. Two branches that both
@@ -41,7 +45,7 @@ impl Ledger {
         };
         height > 0
             && (self.handles.peers.chain.get_ledger_head().as_ref().is_some_and(is_other)
-                || self.recent_blocks.lock().iter().any(|own| is_other(&own.block.header)))
+                || self.updates.lock().iterate_blocks().any(|own| is_other(&own.block.header)))
     }
 
     /// Returns the height at which `header` or its parent conflicts with this validator's chain.
@@ -71,8 +75,7 @@ impl Ledger {
                 height,
                 peer = %peer.id,
                 peer_head = to_hex(&head.header.compute_hash()),
-                "a quorum has signed a block that conflicts with this validator's ledger; see \"A \
-                 fork of the ledger\" in the operator guide"
+                "{CONFLICT_MESSAGE}"
             );
         }
     }

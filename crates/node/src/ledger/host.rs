@@ -1,19 +1,40 @@
 //! What the replica reads from this validator.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use coreguard_ledger::{Entry, Host, Origin};
 use coreguard_protocol::{ChainView, EpochIndex, PeerId, Public, RecordList, ScheduleRecord};
+use coreguard_runtime::sleep_approximately;
 
 use super::Ledger;
+
+/// A shorter step of the raw clock counts even if it exceeds a slot. Busy hosts stall for that long.
+const MIN_JUMP: Duration = Duration::from_secs(2);
+
+impl Ledger {
+    /// Reads the raw clock so often that only a jump or a pause causes a long step.
+    pub(super) async fn observe_raw_clock(self: Arc<Self>) {
+        loop {
+            self.get_raw_time();
+            sleep_approximately(self.handles.peers.chain.timing.slot.max(MIN_JUMP) / 2).await;
+        }
+    }
+}
 
 impl Host for Ledger {
     fn get_monotonic_time(&self) -> Duration {
         self.handles.peers.chain.get_uptime()
     }
 
+    /// A long step between two readings is a jump or a pause, and must not count as retention.
     fn get_raw_time(&self) -> Duration {
-        self.handles.raw_clock.now()
+        let raw_time = self.handles.raw_clock.now();
+        let (last_time, total) = &mut *self.observed_time.lock();
+        let step = raw_time.saturating_sub(std::mem::replace(last_time, raw_time));
+        if step <= self.handles.peers.chain.timing.slot.max(MIN_JUMP) {
+            *total += step;
+        }
+        *total
     }
 
     /// A time that the network can still take back would settle slots that then occur again.
@@ -54,6 +75,10 @@ impl Host for Ledger {
 
     fn find_shard(&self, entry: &Entry) -> Option<bool> {
         self.handles.custody.catalog.find_entry(entry).ok()
+    }
+
+    fn can_store_events(&self) -> bool {
+        self.events.get().is_none_or(|events| events.has_capacity())
     }
 
     fn is_unreachable(&self, validator: &Public) -> bool {

@@ -9,7 +9,9 @@
 //! | `host` | What the replica reads from the clock, the schedule and the store |
 //! | `server` | Serves CE 226 |
 //! | `reads` | Serves the head and proofs of events to any client |
-//! | `replies` | Builds its blocks, snapshots and inherited entries |
+//! | `roster_proofs` | Keeps the earlier heads that prove replacements |
+//! | `replies` | Builds the replies on inherited and registered entries |
+//! | `updates` | Serves blocks and snapshots |
 //! | `sync` | Confirms the head after a start, and fetches blocks and snapshots |
 //! | `authority` | Takes the blocks with which the authority ends a permanent halt |
 //! | `forks` | Reports a conflicting block |
@@ -27,20 +29,23 @@ mod host;
 mod log;
 mod reads;
 mod replies;
+mod roster_proofs;
 mod server;
 mod sync;
+mod updates;
 
 use std::{
-    collections::{BTreeSet, VecDeque},
+    collections::BTreeSet,
     sync::{
         Arc,
         atomic::{AtomicU32, AtomicU64, AtomicUsize, Ordering},
     },
+    time::Duration,
 };
 
 use coreguard_ledger::{
-    CertifiedBlock, Header, Height, MAX_REPLY_LEN, MAX_REQUEST_LEN, Position, Request, Round,
-    State, View, VoterSecret,
+    Header, Height, MAX_REPLY_LEN, MAX_REQUEST_LEN, Position, Request, Round, State, View,
+    VoterSecret,
 };
 use coreguard_network::{PeerDetails, TrafficClass};
 use coreguard_protocol::{
@@ -114,15 +119,17 @@ pub struct Handles {
 pub struct Ledger {
     handles: Handles,
     commands: mpsc::UnboundedSender<Command>,
-    /// The last blocks, for peers that are slightly behind.
-    recent_blocks: Mutex<VecDeque<Arc<CertifiedBlock>>>,
-    /// The driver empties it at each new head.
-    updates: Mutex<replies::UpdateCache>,
+    updates: Mutex<updates::Updates>,
+    roster_proofs: Mutex<Arc<[roster_proofs::RosterProof]>>,
+    /// Held during the download of a long update. Two would only share the link.
+    long_download: Semaphore,
     /// The position of the last head that the log has.
     durable_position: watch::Sender<Position>,
     /// Set once the replica has the last head and the votes of the earlier processes.
     restoration: SetOnce<()>,
     round: AtomicU32,
+    /// The last reading of the raw clock, and the sum of its short steps.
+    observed_time: Mutex<(Duration, Duration)>,
     /// The validators of the retained slots. One that has left the mesh needs a head before it stops.
     retained_keys: Mutex<BTreeSet<Public>>,
     /// Zero until a conflict is seen.
@@ -157,11 +164,13 @@ impl Ledger {
         let this = Arc::new(Self {
             handles,
             commands,
-            recent_blocks: Mutex::default(),
             updates: Mutex::default(),
+            roster_proofs: Mutex::default(),
+            long_download: Semaphore::new(1),
             durable_position: watch::Sender::default(),
             restoration: SetOnce::new(),
             round: AtomicU32::default(),
+            observed_time: Mutex::default(),
             retained_keys: Mutex::default(),
             conflict_height: AtomicU64::default(),
             sync_peers: Mutex::default(),
@@ -184,6 +193,8 @@ impl Ledger {
         supervisor.spawn_service("ledger holdings", this.clone().maintain_holdings());
         supervisor.spawn_service("ledger events", this.clone().maintain_events());
         supervisor.spawn_service("ledger forks", this.clone().watch_for_forks());
+        supervisor.spawn_service("ledger rosters", this.clone().store_roster_proofs());
+        supervisor.spawn_service("ledger clock", this.clone().observe_raw_clock());
         supervisor.spawn_service("ledger offers", this.clone().follow_offers());
         this
     }
@@ -199,17 +210,24 @@ impl Ledger {
 
     pub fn get_status(&self) -> LedgerStatus {
         let is_head_confirmed = self.is_head_confirmed();
+        let fork_height = self.events.get().and_then(|events| events.get_conflict_height());
         let status = self.read_state(|state| LedgerStatus {
             head: Some(*state.header()).filter(|header| header.height > 0),
             round: self.round.load(Ordering::Relaxed),
             conflict_height: Some(self.conflict_height.load(Ordering::Relaxed))
-                .filter(|&height| height > 0),
+                .filter(|&height| height > 0)
+                .or(fork_height),
             is_head_confirmed,
             entry_count: state.count_entries(),
             pending_count: state.count_pending_entries(),
             missing_event_count: self.missing_event_count.load(Ordering::Relaxed),
         });
         status.unwrap_or_default()
+    }
+
+    /// Returns whether a long snapshot is being downloaded.
+    pub fn is_fetching_state(&self) -> bool {
+        self.long_download.available_permits() == 0
     }
 
     fn get_view(&self) -> &Arc<View> {
@@ -266,6 +284,11 @@ impl Ledger {
 
 #[cfg(feature = "fault-injection")]
 impl crate::Node {
+    /// Makes this validator keep only about `event_count` events that it has not written.
+    pub async fn set_event_capacity(&self, event_count: usize) {
+        self.server.ledger.events.wait().await.set_capacity(event_count);
+    }
+
     /// Makes this validator list and claim `entry` as if it had its shard, as a faulty one can.
     pub fn invent_ledger_entry(&self, entry: coreguard_ledger::Entry) {
         self.server.ledger.get_view().holdings.lock().add_entry(entry, Default::default());

@@ -42,11 +42,20 @@ impl Default for Reads {
     }
 }
 
+impl Reads {
+    /// Returns a receiver that yields the present head, and then the later ones.
+    pub(super) fn subscribe(&self) -> watch::Receiver<Option<Arc<ServedHead>>> {
+        let mut receiver = self.head.subscribe();
+        receiver.mark_changed();
+        receiver
+    }
+}
+
 /// A head whose events are in the store, and the replies that have been made for it.
-struct ServedHead {
-    certified: CertifiedHeader,
+pub(super) struct ServedHead {
+    pub certified: CertifiedHeader,
     trees: EventTrees,
-    keys: Box<dyn Fn() -> Vec<KeyAnnouncement> + Send + Sync>,
+    pub keys: Box<dyn Fn() -> Vec<KeyAnnouncement> + Send + Sync>,
     cache: Mutex<ReplyCache>,
 }
 
@@ -130,13 +139,27 @@ impl Ledger {
         let wait = Duration::from_millis(wait_ms.min(MAX_READ_WAIT_MS).into());
         let _ = timeout(wait, receiver.wait_for(|head| head.as_ref().is_some_and(is_recent))).await;
         let head = receiver.borrow().clone().filter(is_recent).ok_or(Reason::NotSynced)?;
-        if let Some(reply) = head.find_reply(&query) {
+        let (cached_head, cached_query) = (head.clone(), query.clone());
+        let encode = move |this: &Self| {
+            head.encode_reply(this.events.get()?, &this.handles.peers.chain.schedule, query)
+        };
+        self.run_encoder(peer, || cached_head.find_reply(&cached_query), encode).await
+    }
+
+    /// Returns the result of `find_cached`, or else that of `encode` in the turn of `peer`.
+    pub(super) async fn run_encoder(
+        self: &Arc<Self>,
+        peer: PeerId,
+        find_cached: impl Fn() -> Option<Bytes>,
+        encode: impl FnOnce(&Self) -> Option<Bytes> + Send + 'static,
+    ) -> Result<Bytes, Reason> {
+        if let Some(reply) = find_cached() {
             return Ok(reply);
         }
         let encode_reply = async || {
             let limiter = timeout(PEER_REQUEST_TIMEOUT, self.reads.encoder.clone().lock_owned());
             let mut limiter = limiter.await.map_err(|_| Reason::Overloaded)?;
-            if let Some(reply) = head.find_reply(&query) {
+            if let Some(reply) = find_cached() {
                 return Ok(reply);
             }
             let delay = limiter.get_delay(Instant::now());
@@ -146,8 +169,8 @@ impl Ledger {
             let this = self.clone();
             // The job keeps the lock, because it outlasts a cancelled request.
             let encode = move || {
-                let (start, schedule) = (Instant::now(), &this.handles.peers.chain.schedule);
-                let reply = head.encode_reply(this.events.get()?, schedule, query);
+                let start = Instant::now();
+                let reply = encode(&this);
                 limiter.reserve(start, start.elapsed() * ENCODER_SHARE_DIVISOR);
                 reply
             };

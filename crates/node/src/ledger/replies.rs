@@ -1,59 +1,17 @@
 //! Builds the long replies that validators ask each other for.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::sync::Arc;
 
 use bytes::Bytes;
-use coreguard_ledger::{Host, Position, State, Update};
-use coreguard_protocol::{ChainView, Hash, Public, Reason, Slot, codec};
+use coreguard_ledger::Host;
+use coreguard_protocol::{ChainView, Public, Reason, Slot, codec};
 use coreguard_runtime::{Pool, run_blocking};
 use tokio::time::timeout;
 
-use super::{Command, Ledger};
+use super::Ledger;
 use crate::timing::PEER_REQUEST_TIMEOUT;
 
-/// The encoded updates to one head, by the hash of their last block and of their first parent, which
-/// a snapshot lacks. All peers share them, so that requests cannot multiply the work or the memory.
-pub(super) type UpdateCache = BTreeMap<(Hash, Option<Hash>), Bytes>;
-
 impl Ledger {
-    /// Returns the [`Update`] for a peer whose head has `position` and `hash`.
-    pub(super) async fn encode_update(
-        &self,
-        position: Position,
-        hash: Hash,
-    ) -> Result<Bytes, Reason> {
-        let list_blocks = || {
-            let recent_blocks = self.recent_blocks.lock();
-            let later =
-                recent_blocks.iter().skip_while(|block| block.block.header.parent_hash != hash);
-            Vec::from_iter(later.cloned())
-        };
-        let is_behind = position < self.get_position();
-        // The state has a new head before the log has it, and `recent_blocks` only afterwards.
-        if is_behind && list_blocks().is_empty() {
-            self.run_command(Command::Barrier).await?;
-        }
-        let _permit = self.large_replies.acquire().await;
-        let blocks = list_blocks();
-        let key = match (blocks.last(), self.read_state(State::hash)) {
-            (Some(last), _) => (last.block.header.compute_hash(), Some(hash)),
-            (None, Some(head_hash)) if is_behind => (head_hash, None),
-            _ => return Ok(codec::encode(&Update::Blocks(blocks))),
-        };
-        if let Some(reply) = self.updates.lock().get(&key) {
-            return Ok(reply.clone());
-        }
-        let update = if blocks.is_empty() {
-            let snapshot = self.run_command(Command::CreateSnapshot).await?;
-            snapshot.ok_or(Reason::NotSynced)?
-        } else {
-            Update::Blocks(blocks)
-        };
-        let reply = run_blocking(Pool::Short, move || codec::encode(&update)).await;
-        self.updates.lock().insert(key, reply.clone());
-        Ok(reply)
-    }
-
     /// Returns what `successor` inherits, whose term starts at `term_start`.
     pub(super) async fn encode_inherited(
         self: &Arc<Self>,

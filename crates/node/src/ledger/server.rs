@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use coreguard_ledger::{MAX_REQUEST_LEN, Request};
+use coreguard_ledger::{MAX_REQUEST_LEN, Position, Request};
 use coreguard_network::TrafficClass;
-use coreguard_protocol::{Reason, codec, messages::MAX_SMALL_MESSAGE_LEN};
+use coreguard_protocol::{Hash, PeerId, Reason, codec, messages::MAX_SMALL_MESSAGE_LEN};
 use futures::TryFutureExt;
 use tokio::sync::oneshot;
 
@@ -14,6 +14,12 @@ use crate::{
     request::{Call, Request as Stream, RequestError},
     timing::PEER_REQUEST_TIMEOUT,
 };
+
+/// Sends `messages` with a timeout for each of their parts, and none for the whole.
+async fn send_messages(call: Call<'_, Query>, messages: Vec<Bytes>) -> Result<(), RequestError> {
+    call.request.is_reply_reserved = true;
+    call.request.reply_all(messages).await
+}
 
 impl Ledger {
     /// A client may only read. After a halt, the voters may be older than the validators of the mesh.
@@ -26,7 +32,7 @@ impl Ledger {
         let mut call = Call::<Query>::new(stream);
         if peer.0 == self.handles.peers.chain.schedule.get_authority() && is_client {
             let request = call.receive_limited(MAX_REQUEST_LEN).await?;
-            return call.reply(&self.answer_authority(peer, request).await?).await;
+            return send_messages(call, self.answer_authority(peer, request).await?).await;
         }
         let max_len = if is_client { MAX_SMALL_MESSAGE_LEN } else { MAX_REQUEST_LEN };
         let request = call.receive_limited(max_len).await?;
@@ -53,6 +59,9 @@ impl Ledger {
             // A replaced validator that restarts must confirm its head, for its successor to inherit.
             Some(Request::GetHead) => call.reply(&codec::encode(&self.get_position())).await,
             Some(Request::GetHeadHash) => call.reply(&codec::encode(&self.get_head_id())).await,
+            Some(Request::GetRosterProof(epoch)) => {
+                call.reply(&self.encode_roster_proof(peer, epoch).await?).await
+            }
             _ if is_client => Err(Reason::Forbidden.into()),
             Some(Request::GetLock | Request::Recover(_)) => Err(Reason::Forbidden.into()),
             Some(Request::Deliver(_)) | None => {
@@ -65,15 +74,22 @@ impl Ledger {
             }
             Some(Request::GetUpdate(position, hash)) => {
                 let reply = async {
-                    // The peer leaves its branch once it has the reply.
-                    if self.has_other_block(position.height, &hash)
-                        && let Some(peer) = self.find_peer(&peer.0)
-                    {
-                        self.check_peer_head(&peer).await;
-                    }
-                    self.encode_update(position, hash).await
+                    self.check_claimed_head(peer, (position, hash)).await;
+                    self.encode_update((position, hash)).await
                 };
                 self.serve_query(call, reply).await
+            }
+            Some(Request::GetUpdatePart { head, max_len, start }) => {
+                let send_reply = async || {
+                    self.check_claimed_head(peer, head).await;
+                    let reply = self.encode_update_part(head, max_len, start, false).await?;
+                    send_messages(call, reply.into()).await
+                };
+                self.queries.run_or_refuse(peer, PEER_REQUEST_TIMEOUT, send_reply).await?
+            }
+            Some(Request::GetSnapshotLen) => {
+                let reply = codec::encode(&self.updates.lock().snapshot_len);
+                call.reply(&reply).await
             }
             Some(Request::GetInherited(term_start)) => {
                 let reply = self.encode_inherited(peer.0, term_start);
@@ -87,6 +103,15 @@ impl Ledger {
                 let send_reply = async || call.reply(&self.encode_events(queries).await?).await;
                 self.event_queries.run_or_refuse(peer, PEER_REQUEST_TIMEOUT, send_reply).await?
             }
+        }
+    }
+
+    /// Reports a fork before `peer` gets the update with which it leaves its branch.
+    async fn check_claimed_head(&self, peer: PeerId, (position, hash): (Position, Hash)) {
+        if self.has_other_block(position.height, &hash)
+            && let Some(peer) = self.find_peer(&peer.0)
+        {
+            self.check_peer_head(&peer).await;
         }
     }
 

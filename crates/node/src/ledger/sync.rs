@@ -1,8 +1,8 @@
 //! Brings the head up to date.
 //!
 //! A starting validator asks the others for their heads. It neither votes nor assures until a
-//! quorum, itself included, has no later head than its own. A validator that is at most 32 blocks
-//! behind fetches those blocks, and any other fetches a snapshot of the state. Heads are compared
+//! quorum, itself included, has no later head than its own. A validator fetches the blocks
+//! that it lacks, or a snapshot of the state if its peer no longer has them. Heads are compared
 //! by their voters' epoch and then by height, because retired keys can sign any height. Until that
 //! poll ends, a head of which more than a third of the voters are retired confirms no shard and
 //! changes nothing in the store.
@@ -23,21 +23,25 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use coreguard_ledger::{MAX_REPLY_LEN, Position, Request, Update};
-use coreguard_network::PeerDetails;
+use coreguard_ledger::{Position, Request, Update};
+use coreguard_network::{PeerDetails, TrafficClass};
 use coreguard_protocol::{
     ChainView, Public, Reason, Slot, Tenure, Validator, messages::MAX_SMALL_MESSAGE_LEN,
 };
+use coreguard_recovery::ScheduleFetcher;
 use coreguard_runtime::sleep_approximately;
 use futures::{StreamExt, future::join4, stream};
 use rand::seq::{IteratorRandom, SliceRandom};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{Command, Ledger};
-use crate::request::RequestError;
+use crate::{chain::Peers, request::RequestError};
 
 /// A claim of a later head is usually just ahead of the precommits that this validator is sent.
 const SYNC_DELAY: Duration = Duration::from_millis(100);
+/// A head that is younger than this many block intervals needs no further request without a claim.
+const RECENT_INTERVAL_COUNT: u32 = 4;
+const RECORDS_TIMEOUT: Duration = Duration::from_secs(15);
 const POLL_RETRY_DELAY: Duration = Duration::from_millis(250);
 const OBSOLESCENCE_POLL_INTERVAL: Duration = Duration::from_secs(2);
 /// A restarted validator assures nothing until a quorum has answered: six round trips at most.
@@ -102,10 +106,54 @@ impl Ledger {
         }
     }
 
+    /// Imports the updates of `peer` for as long as they advance a head that is not recent.
     async fn fetch_update(&self, peer: &PeerDetails) -> Result<(), RequestError> {
-        let (position, hash) = self.get_head_id();
-        let update: Update =
-            self.query_peer(peer, &Request::GetUpdate(position, hash), MAX_REPLY_LEN).await?;
+        let Peers { chain, endpoint, .. } = &self.handles.peers;
+        let fetcher =
+            ScheduleFetcher::new(endpoint.clone(), chain.schedule.clone(), TrafficClass::Reads);
+        loop {
+            let head = self.get_head_id();
+            match fetcher.fetch_short_update(peer, head).await? {
+                Some(update) => self.import_update(peer, update).await?,
+                None => self.fetch_long_update(&fetcher, peer).await?,
+            }
+            let is_recent = self.read_state(|state| {
+                state.header().get_age(chain.now())
+                    < RECENT_INTERVAL_COUNT * state.get_block_interval()
+            });
+            if is_recent == Some(true) || self.get_position() == head.0 {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Does nothing while another long update is being fetched.
+    async fn fetch_long_update(
+        &self,
+        fetcher: &ScheduleFetcher,
+        peer: &PeerDetails,
+    ) -> Result<(), RequestError> {
+        let Ok(_permit) = self.long_download.try_acquire() else { return Ok(()) };
+        let chain = &self.handles.peers.chain;
+        let validators =
+            Vec::from_iter(self.handles.peers.sample(&mut chain.create_rng("ledger sources")));
+        tracing::info!(peer = %peer.id, "fetching the ledger's state");
+        let update = fetcher.fetch_long_update(peer, self.get_head_id(), &validators).await;
+        let update = update.inspect_err(|error| {
+            tracing::warn!(peer = %peer.id, %error, "cannot fetch the ledger's state; retrying");
+        })?;
+        // The import needs the snapshot's records, and a repeated download would take longer.
+        if let Update::Snapshot(snapshot) = &update {
+            let (end_epoch, start) = (snapshot.header.schedule_end_epoch, Instant::now());
+            chain.note_claim(peer, end_epoch);
+            while chain.schedule.end_epoch() < end_epoch && start.elapsed() < RECORDS_TIMEOUT {
+                sleep(POLL_RETRY_DELAY).await;
+            }
+        }
+        self.import_update(peer, update).await
+    }
+
+    async fn import_update(&self, peer: &PeerDetails, update: Update) -> Result<(), RequestError> {
         if let Update::Snapshot(snapshot) = &update {
             self.handles.peers.chain.note_claim(peer, snapshot.header.schedule_end_epoch);
         }

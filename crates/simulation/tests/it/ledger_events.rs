@@ -7,7 +7,7 @@ use std::sync::{
     atomic::{AtomicUsize, Ordering},
 };
 
-use coreguard_ledger::{CoreHistory, EventKind, EventRange};
+use coreguard_ledger::{CoreHistory, Entry, EventKind, EventRange};
 use coreguard_protocol::{codec, messages::kind};
 use coreguard_simulation::{Cluster, ClusterConfig, HostIndex, TestPackage};
 use coreguard_store::{Fault, FaultKind};
@@ -97,6 +97,33 @@ fn formerly_full_validators_end_with_all_events() {
         let have_events =
             |cluster: &Cluster| (0..2).all(|host| has_events(cluster, host, &packages));
         assert!(cluster.wait_until(1, have_events).await);
+    });
+}
+
+/// A faulty leader causes events also while no disk takes a package.
+#[test]
+fn full_disks_of_all_validators_lose_no_event() {
+    run_ledger(async |cluster| {
+        let packages = certify_series(cluster, 2).await;
+        let set_fault = async |fault, event_count| {
+            for host in &cluster.hosts {
+                host.disk.set_fault(fault);
+                host.node.as_ref().unwrap().set_event_capacity(event_count).await;
+            }
+        };
+        set_fault(Some(Fault { kind: FaultKind::NoFreeBlocks, after_operations: 0 }), 4).await;
+        let liar = cluster.get_host(0).node.as_ref().unwrap();
+        for number in 0..30 {
+            let (anchor_slot, report_hash) = (cluster.get_slot(), [number; 32]);
+            liar.invent_ledger_entry(Entry { anchor_slot, report_hash, ..Entry::default() });
+            cluster.wait_slots(1).await;
+        }
+        assert!(crate::ledger::count_new_blocks(cluster, 20).await > 100);
+        set_fault(None, usize::MAX).await;
+        cluster.wait_slots(20).await;
+        let event_count = liar.query_events(0, |history| history.get_event_count());
+        assert!(event_count >= Some(6), "the buffers were not full: {event_count:?}");
+        wait_for_events(cluster, &packages).await;
     });
 }
 

@@ -2,6 +2,8 @@
 
 #![allow(clippy::unwrap_used, reason = "a panic fails the test")]
 
+mod rejoin;
+
 use std::{fs, ops::Range, sync::Arc, time::Duration};
 
 use coreguard_client::authority::{Authority, AuthorityError, RecoveryError, prove_possession};
@@ -102,6 +104,20 @@ fn receipts_and_listings_resume_after_a_third_or_two_thirds_of_the_keys_are_lost
             assert_eq!(hashes, [packages[0].hash(), later.hash()]);
         });
     }
+}
+
+#[test]
+fn validator_that_is_down_during_a_recovery_rejoins() {
+    run_recovery(async |cluster, mut operator| {
+        cluster.wait_slots(3).await;
+        lose_keys(cluster, &mut operator, 0..3).await;
+        cluster.kill([3]);
+        let height = recover_when_due(cluster, &operator).await.unwrap();
+        run_authority_each_epoch(cluster, &operator, 3).await;
+        cluster.restart([3]).await;
+        let has_rejoined = |cluster: &Cluster| crate::ledger::get_head(cluster, 3).height > height;
+        assert!(cluster.wait_until(10, has_rejoined).await);
+    });
 }
 
 #[test]
@@ -525,7 +541,7 @@ fn series_of_authority_blocks_hides_no_final_block() {
         cluster.get_host(0).behavior.lock().rewrite = Some(Box::new(|context, message| {
             let is_fetch = context.kind == kind::LEDGER
                 && context.is_initiator
-                && matches!(codec::decode(&message), Ok(Request::GetUpdate(..)));
+                && matches!(codec::decode(&message), Ok(Request::GetUpdatePart { .. }));
             (!is_fetch).then_some(message)
         }));
         cluster.restart([0]).await;
@@ -579,6 +595,31 @@ fn conflicting_certificate_is_reported_and_the_ledger_continues() {
             assert!(find_conflict(cluster) > Some(common_height), "no validator reports the fork");
             assert!(get_head(cluster, 0).height.abs_diff(get_head(cluster, 1).height) <= 1);
             certify_small(cluster, 0).await;
+        });
+    }
+}
+
+/// The branch of host 0 has as many events as that of the others, or more.
+#[test]
+fn fork_that_is_older_than_the_recent_blocks_is_reported() {
+    for package_count in [1, 3] {
+        run_with(ClusterConfig::new(1, 6), async |cluster| {
+            cluster.wait_slots(3).await;
+            let backups = Vec::from_iter(cluster.hosts.iter().map(|host| host.disk.snapshot()));
+            cluster.wait_slots(80).await;
+            certify_series(cluster, package_count).await;
+            cluster.wait_slots(3).await;
+            cluster.kill([0]);
+            (1..6).for_each(|host| cluster.replace_disk(host, backups[usize::from(host)].clone()));
+            cluster.wait_slots(20).await;
+            cluster.restart(1..6).await;
+            assert!(cluster.wait_until_signing(10).await);
+            certify_small(cluster, 0).await;
+            cluster.wait_slots(3).await;
+            cluster.restart([0]).await;
+            cluster.wait_slots(12).await;
+            let mut statuses = cluster.hosts.iter().filter_map(|host| host.get_status());
+            assert!(statuses.any(|status| status.ledger.conflict_height.is_some()));
         });
     }
 }

@@ -95,14 +95,13 @@ fn jump_of_the_monotonic_clocks_deletes_nothing_early() {
         tokio::time::advance(cluster.parameters().slot_duration() * 8).await;
         cluster.wait_for_slot(expiry_slot + 8 - 1).await;
         assert!((0..9).all(|host| cluster.has_shards(host, &packages)), "deletion is early");
-        cluster.wait_slots(8).await;
+        // The jump does not count as retention, and deletion waits for eight more slots.
+        cluster.wait_slots(16).await;
         assert!((0..9).all(|host| !cluster.has_shards(host, &packages)));
     });
 }
 
-/// An open bug: see `journal/bugs/monotonic-jump-deletes-early.md`.
 #[test]
-#[should_panic(expected = "retention ends early")]
 fn jump_of_the_monotonic_clocks_ends_no_reads_early() {
     run_with(build_config(), async |cluster| {
         let anchor_slot = certify_small(cluster, 0).await.signed.anchor_slot;

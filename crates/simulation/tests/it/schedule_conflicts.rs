@@ -346,6 +346,7 @@ fn client_waits_only_twice_for_the_stopped_rosters_of_twenty_pages() {
         append_turnover(&past);
         let schedule = appoint_head_signers(&past, 0);
         serve_records(cluster, 0, schedule.clone(), Some(forge_head(&schedule)));
+        cluster.hosts[0].settings.bootstrap_peers = vec![get_peer(0)];
         let (client, start) = (cluster.create_client(), Instant::now());
         client.fetch_schedule().await.unwrap();
         assert_eq!(client.schedule().end_epoch(), schedule.end_epoch());
@@ -389,6 +390,7 @@ fn only_source_of_old_pages_misleads_no_client_about_a_later_page() {
         (0..200).for_each(|_| append_signed(&past, 1, |_| {}));
         let [schedule, forged] = [0, 1].map(|seed| appoint_head_signers(&past, seed));
         serve_records(cluster, 0, forged.clone(), Some(forge_head(&forged)));
+        cluster.hosts[0].settings.bootstrap_peers = vec![get_peer(0)];
         for host in successors {
             serve_records(cluster, host, schedule.clone(), Some(forge_head(&schedule)));
         }
@@ -830,9 +832,7 @@ fn online_verification_fails_if_an_unconfirmed_record_contradicts_the_receipt() 
     });
 }
 
-/// An open bug: see `journal/bugs/silence-admits-retired-key.md`.
 #[test]
-#[should_panic(expected = "the client follows the retired key")]
 fn silence_of_the_known_validators_lets_no_retired_key_mislead_a_client() {
     run_with(build_config(6), async |cluster| {
         rotate_without_first_validator(cluster).await;

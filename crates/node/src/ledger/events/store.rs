@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeMap, mem, ops::Range, sync::Arc, time::Duration};
 
-use coreguard_ledger::{CoreHistory, Event, EventRange, EventSource, EventTrees, Span};
+use coreguard_ledger::{CoreHistory, Event, EventRange, EventSource, EventTrees, Height, Span};
 use coreguard_protocol::{CoreIndex, Parameters, Slot, codec};
 use coreguard_store::{
     Error, EventAge, EventChunk, EventFileLimits, EventFiles, EventSpan, StateFiles,
@@ -13,10 +13,12 @@ use coreguard_store::{
 use parking_lot::{Mutex, RwLock};
 
 use super::buffer::{Buffer, CHUNK_EVENT_COUNT};
+use crate::ledger::forks::CONFLICT_MESSAGE;
 
 /// 2 MB, which at 341 cores gives chunks of 48 events.
 const FLUSH_EVENT_COUNT: usize = 1 << 14;
-/// While the disk refuses writes, later events are discarded, and peers supply them afterwards.
+/// While the disk refuses writes, later events are discarded, and peers supply them afterwards. The
+/// validator then helps to decide no entry, so those peers exist.
 const MAX_BUFFERED_EVENT_COUNT: usize = 1 << 17;
 /// About 420 MB of full chunks. It balances the rows of the unsealed files and those of all others.
 const FILE_CHUNK_COUNT: usize = 1 << 16;
@@ -39,6 +41,12 @@ struct Memory {
     open: Buffer,
     /// Being written, or refused by the disk.
     frozen: Arc<Buffer>,
+    /// Whether `open` was full before the last block.
+    was_full: bool,
+    /// The events at which `open` is full.
+    capacity: usize,
+    /// The last height at which the events have proven to be of another branch than the head.
+    conflict_height: Option<Height>,
 }
 
 /// Events that a validator needs and lacks.
@@ -78,7 +86,7 @@ impl EventStore {
         Ok(Self {
             files: files.open_event_files(limits)?,
             parameters: parameters.clone(),
-            memory: RwLock::default(),
+            memory: RwLock::new(Memory { capacity: MAX_BUFFERED_EVENT_COUNT, ..Memory::default() }),
             flush_lock: Mutex::default(),
             needed_starts: Mutex::new(vec![0; parameters.core_count().into()]),
         })
@@ -93,9 +101,23 @@ impl EventStore {
             let create_range = || parent_trees.get_end_range(event.entry.core);
             ranges.entry(event.entry.core).or_insert_with(create_range).events.push(*event);
         }
-        if self.memory.read().open.event_count < MAX_BUFFERED_EVENT_COUNT {
+        // The statement on the parent may have preceded the parent's events, so one more block is kept.
+        let is_full = !self.has_capacity();
+        if !(mem::replace(&mut self.memory.write().was_full, is_full) && is_full) {
             self.buffer_ranges(ranges.into_values());
         }
+    }
+
+    /// Returns whether the events of two more blocks will be kept. It does no I/O.
+    pub fn has_capacity(&self) -> bool {
+        let memory = self.memory.read();
+        memory.open.event_count < memory.capacity
+    }
+
+    /// Replaces the limit on the buffered events.
+    #[cfg(feature = "fault-injection")]
+    pub fn set_capacity(&self, event_count: usize) {
+        self.memory.write().capacity = event_count;
     }
 
     /// Adds those events of the trusted `ranges` that are missing. It does no I/O.
@@ -118,13 +140,26 @@ impl EventStore {
 
     /// Makes `trees` the head of later queries. It does no I/O, unless the ledger has forked.
     pub fn set_head(&self, trees: EventTrees) {
-        if self.memory.read().head.as_ref().is_some_and(|head| head.conflicts_with(&trees)) {
-            self.discard_events();
+        let head = self.memory.read().head.clone();
+        if let Some(head) = head.filter(|head| head.conflicts_with(&trees)) {
+            self.leave_branch(head.header.height);
         }
         self.memory.write().head = Some(trees.into());
     }
 
-    /// A snapshot has moved the head to another branch, whose events peers supply.
+    /// Returns the height of the last block that a fork has undone, as far as the events show that.
+    pub fn get_conflict_height(&self) -> Option<Height> {
+        self.memory.read().conflict_height
+    }
+
+    /// A snapshot has moved the head to another branch than that of this validator's block at `height`.
+    fn leave_branch(&self, height: Height) {
+        tracing::error!(height, "{CONFLICT_MESSAGE}");
+        self.memory.write().conflict_height = Some(height);
+        self.discard_events();
+    }
+
+    /// Removes the events of another ledger or branch. Peers supply those of the head.
     pub fn discard_events(&self) {
         tracing::error!("the ledger has forked, so all of its events are fetched again");
         let _guard = self.flush_lock.lock();
@@ -237,8 +272,8 @@ impl EventStore {
 
     /// Durably stores `ranges`, which are verified against the head, in any order.
     pub fn write_ranges(&self, ranges: &[EventRange]) -> Result<(), Error> {
-        if ranges.iter().any(|range| self.follows_other_branch(range)) {
-            self.discard_events();
+        if let Some(height) = ranges.iter().find_map(|range| self.find_other_branch(range)) {
+            self.leave_branch(height);
             return Ok(());
         }
         let chunks = ranges.iter().flat_map(|range| range.split(CHUNK_EVENT_COUNT));
@@ -246,15 +281,15 @@ impl EventStore {
         self.files.write_chunks(EventAge::Old, &chunks)
     }
 
-    /// Returns whether the stored event before `range` is of another tree.
-    fn follows_other_branch(&self, range: &EventRange) -> bool {
+    /// Returns the height of the stored event before `range`, if that is of another tree.
+    fn find_other_branch(&self, range: &EventRange) -> Option<Height> {
         let read_previous = |first: &Event| {
             let end = range.get_indices().start;
             let indices = end.checked_sub(1)?..end;
             self.query_core(first.entry.core, |history| history.read_range(indices))?
         };
-        let previous = range.events.first().and_then(read_previous);
-        previous.is_some_and(|previous| previous.verify_before(range).is_err())
+        let previous = range.events.first().and_then(read_previous)?;
+        previous.verify_before(range).err().and(previous.events.last()).map(|event| event.height)
     }
 
     fn list_missing(
