@@ -169,12 +169,16 @@ impl Driver {
                 self.socket.poll_recv(context, &mut buffers, &mut metas)
             });
             let count = match poll {
-                Poll::Pending => return Ok(true),
+                Poll::Pending => {
+                    engine.receiving_since = None;
+                    return Ok(true);
+                }
                 // Some platforms report an ICMP error for an earlier datagram this way.
                 Poll::Ready(Err(error)) if error.kind() == io::ErrorKind::ConnectionReset => 0,
                 Poll::Ready(result) => result?,
             };
             let now = get_now();
+            engine.receiving_since.get_or_insert(now);
             let mut batches: ArrayVec<_, RECEIVE_BUFFER_COUNT> =
                 (metas.iter().zip(&mut buffers).take(count))
                     .map(|(meta, buffer)| (meta, &mut buffer[..meta.len]))

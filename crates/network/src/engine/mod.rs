@@ -79,6 +79,10 @@ pub(crate) struct Engine {
     reception: Option<Reception>,
     /// Accepted connections that are still handshaking.
     incoming_handshake_count: usize,
+    /// When the last of them began.
+    accepted_at: Option<Instant>,
+    /// Since when the socket has not been empty.
+    receiving_since: Option<Instant>,
     /// Connections that may have events, packets or a new deadline.
     dirty_connections: VecDeque<ConnectionKey>,
     deadlines: Deadlines,
@@ -126,6 +130,8 @@ impl Engine {
             session_keys: HashMap::new(),
             reception: None,
             incoming_handshake_count: 0,
+            accepted_at: None,
+            receiving_since: None,
             dirty_connections: VecDeque::new(),
             deadlines: Deadlines::default(),
             peers: PeerTable::default(),

@@ -19,6 +19,7 @@ mod scheduling;
 mod slow_peers;
 mod sockets;
 mod stalls;
+mod starvation;
 mod streams;
 mod tampering;
 mod validators;
