@@ -34,7 +34,8 @@ def call_nitro(port, method, *params):
     return call_json_rpc(port, "/nitro", f"daprovider_{method}", *params)
 
 
-def recover_payload(port, certificate, max_timestamp):
+def recover_payload(port, certificate, max_timestamp, block_hash=bytes(32)):
+    """A `block_hash` of zeros is that of a poster, whose batch is not included yet."""
     integers = [0, max_timestamp, 0, 0, 0]
     message = b"".join(value.to_bytes(8, "big") for value in integers) + certificate
-    return call_nitro(port, "recoverPayload", "0x1", f"0x{'00' * 32}", f"0x{message.hex()}")
+    return call_nitro(port, "recoverPayload", "0x1", f"0x{block_hash.hex()}", f"0x{message.hex()}")

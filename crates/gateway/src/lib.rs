@@ -194,7 +194,12 @@ impl Gateway {
         }
         check_len(input.len(), PackageBuilder::max_file_len())?;
         if let Some((builder, cores)) = &self.writer {
-            self.strict_rules.check_writer(SystemClock.now(), *builder, cores)?;
+            let now = SystemClock.now();
+            self.strict_rules.check_writer(
+                now..=now + strict::INCLUSION_MARGIN,
+                *builder,
+                cores,
+            )?;
         }
         let commitment = batcher.publish_input(input, permit).await?;
         self.puts.metrics.input_bytes.inc_by(commitment.input_len.into());

@@ -1,12 +1,15 @@
 //! A chain's settings of the strict rules, which leave a batcher no commitment that stalls it.
 
-use std::{collections::BTreeSet, str::FromStr, time::Duration};
+use std::{collections::BTreeSet, ops::RangeInclusive, str::FromStr, time::Duration};
 
 use coreguard_protocol::{CoreIndex, Public, VerifiedGuarantee, hex::parse_hex};
 use coreguard_refine::BuilderAuthorizer;
 use hyper::StatusCode;
 
 use crate::Failure;
+
+/// How long after its put a batch may count as included. Nitro's `MaxTimestamp` is an hour ahead by default.
+pub const INCLUSION_MARGIN: Duration = Duration::from_secs(90 * 60);
 
 /// The packages that a chain's archive copies, and that its commitments may therefore name. It is
 /// parsed from `CORE,...[:BUILDER][@UNIX_SECONDS]`.
@@ -65,20 +68,22 @@ impl StrictRules {
         (self.start? <= time).then_some(Inclusion { time, is_pending: false, cores })
     }
 
-    /// Fails if nodes could skip a package of `builder` on one of `cores` that is included at `time`.
+    /// Fails if nodes could skip a package of `builder` on one of `cores` that is included at one of `times`.
     pub fn check_writer(
         &self,
-        time: Duration,
+        times: RangeInclusive<Duration>,
         builder: Public,
         cores: &BTreeSet<CoreIndex>,
     ) -> Result<(), Failure> {
         let is_admitted = |admitted: StrictCores| {
             cores.is_subset(&admitted.cores) && admitted.builder.is_none_or(|key| key == builder)
         };
-        let admitted = self.select_inclusion(time).and_then(|inclusion| inclusion.cores);
-        admitted.is_none_or(is_admitted).then_some(()).ok_or_else(|| {
+        let changes = self.cores.iter().map(|cores| cores.start).chain(self.start);
+        let checked_times = changes.filter(|time| times.contains(time)).chain([*times.start()]);
+        let mut admitted = checked_times.filter_map(|time| self.select_inclusion(time)?.cores);
+        admitted.all(is_admitted).then_some(()).ok_or_else(|| {
             let message =
-                "--strict-cores excludes --key or a --core, so nodes would skip the batch";
+                "--strict-cores excludes --key or a --core now or soon, so nodes would skip the batch";
             Failure::new(StatusCode::INTERNAL_SERVER_ERROR, message)
         })
     }
@@ -122,10 +127,14 @@ mod tests {
             let inclusion = rules.select_inclusion(time).unwrap();
             for core in 0..3 {
                 assert_eq!(inclusion.check_core(core).is_ok(), expected.contains(&core));
-                let result = rules.check_writer(time, builder, &[1, core].into());
+                let result = rules.check_writer(time..=time, builder, &[1, core].into());
                 assert_eq!(result.is_ok(), expected.contains(&core));
             }
-            assert_eq!(rules.check_writer(time, other, &[1].into()).is_ok(), secs < 300);
+            assert_eq!(rules.check_writer(time..=time, other, &[1].into()).is_ok(), secs < 300);
+        }
+        for (end_secs, expected) in [(299, true), (300, false)] {
+            let times = Duration::ZERO..=Duration::from_secs(end_secs);
+            assert_eq!(rules.check_writer(times, other, &[1].into()).is_ok(), expected);
         }
         for text in ["", "0,", "0:", "0:0x01", "0@", "@5", "0@-1", "70000"] {
             assert!(text.parse::<StrictCores>().is_err(), "{text}");

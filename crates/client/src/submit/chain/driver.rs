@@ -407,10 +407,11 @@ impl Driver {
 
     /// Publishes `error`. The pending blocks see it when the driver is dropped.
     async fn stop_chain(&mut self, index: u64, error: SubmitError) {
-        let Shared { journal, capacity, failure, .. } = &*self.shared;
+        let Shared { journal, other_hashes, capacity, failure, .. } = &*self.shared;
+        let other_hashes = other_hashes.lock().clone();
         self.submissions.clear();
         if let Some(journal) = journal.as_ref().filter(|_| error.is_final())
-            && let Err(error) = journal.remove_rejected(index).await
+            && let Err(error) = journal.remove_rejected(index, other_hashes).await
         {
             tracing::warn!(%error, "cannot remove a rejected block from the journal");
         }

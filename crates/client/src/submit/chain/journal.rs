@@ -8,7 +8,7 @@ use std::{
 };
 
 use coreguard_protocol::{
-    RootIdentifier,
+    RootIdentifier, WorkPackageHash,
     hex::{parse_hex, to_hex},
 };
 use coreguard_runtime::{Pool, run_blocking};
@@ -110,7 +110,14 @@ impl ChainJournal {
 
     /// Forgets the rejected block `block_index`, and each package that descends from it by hash. Any
     /// other package of a later block may be certified, so its entry still guards against a fork.
-    pub(super) async fn remove_rejected(&self, block_index: u64) -> Result<(), JournalError> {
+    ///
+    /// It keeps `other_hashes`, the packages of other content. A ledger has called them expired, but they
+    /// may be certified in another network.
+    pub(super) async fn remove_rejected(
+        &self,
+        block_index: u64,
+        other_hashes: Vec<WorkPackageHash>,
+    ) -> Result<(), JournalError> {
         self.update_file(move |file| {
             let mut entries = file.entries().to_vec();
             entries.sort_by_key(|entry| entry.block_index);
@@ -118,7 +125,8 @@ impl ChainJournal {
             for ChainEntry { block_index: index, link, package } in entries {
                 let is_descendant = matches!(link, Some(RootIdentifier::Indirect(hash))
                     if rejected.contains(&(index.wrapping_sub(1), hash)));
-                if index == block_index || is_descendant {
+                let is_other = other_hashes.contains(&package.package_hash);
+                if (index == block_index && !is_other) || is_descendant {
                     rejected.insert((index, package.package_hash));
                 }
             }
@@ -184,7 +192,7 @@ mod tests {
         let expected = kept_indices.into_iter().chain([last_index]).map(build_entry);
         assert!(journal.read_entries().await.values().flatten().copied().eq(expected));
         for index in [kept_indices[1], kept_indices[2], last_index] {
-            journal.remove_rejected(index).await.unwrap();
+            journal.remove_rejected(index, Vec::new()).await.unwrap();
         }
         // A submitter that starts with a clone sees the changes of an earlier one.
         assert!(journal.clone().read_entries().await.keys().eq(&kept_indices[..1]));
@@ -213,7 +221,9 @@ mod tests {
                 .await
                 .unwrap();
         }
-        journal.remove_rejected(1).await.unwrap();
+        journal.remove_rejected(1, vec![[10; 32].into()]).await.unwrap();
+        assert_eq!(journal.read_entries().await.into_values().flatten().count(), links.len());
+        journal.remove_rejected(1, Vec::new()).await.unwrap();
         let entries = journal.read_entries().await.into_values().flatten();
         assert!(entries.map(|entry| entry.package.package_hash.0[0]).eq([21, 31, 40]));
     }

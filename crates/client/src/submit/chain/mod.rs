@@ -34,9 +34,12 @@ use std::{
     time::Duration,
 };
 
-use coreguard_protocol::{CoreIndex, RootIdentifier, SigningKey, Slot, VerifiedReceipt};
+use coreguard_protocol::{
+    CoreIndex, RootIdentifier, SigningKey, Slot, VerifiedReceipt, WorkPackageHash,
+};
 use coreguard_runtime::TransferWindow;
 use futures::{FutureExt, future::OptionFuture};
+use parking_lot::Mutex;
 use tokio::{
     sync::{Semaphore, mpsc, oneshot},
     time::timeout,
@@ -146,6 +149,8 @@ struct Shared {
     client: Client,
     key: SigningKey,
     journal: Option<ChainJournal>,
+    /// The journal's packages whose content differs from the block that was submitted at their index.
+    other_hashes: Mutex<Vec<WorkPackageHash>>,
     /// Has a permit for each further block in flight, and is closed when the chain fails.
     capacity: Arc<Semaphore>,
     failure: Arc<OnceLock<ChainError>>,
@@ -186,7 +191,16 @@ impl ChainSubmitter {
         let recorded = read_entries.await.unwrap_or_default();
         let capacity = Arc::new(Semaphore::new(max_in_flight));
         let (failure, window) = Default::default();
-        let shared = Shared { client: client.clone(), key, journal, capacity, failure, window };
+        let other_hashes = Mutex::default();
+        let shared = Shared {
+            client: client.clone(),
+            key,
+            journal,
+            other_hashes,
+            capacity,
+            failure,
+            window,
+        };
         let (shared, (blocks, receiver)) = (Arc::new(shared), mpsc::unbounded_channel());
         let task = tokio::spawn(Driver::new(shared.clone(), cores, pipeline).run(receiver));
         Ok(Self {
@@ -265,7 +279,8 @@ impl ChainSubmitter {
                 return Err(ChainError::OtherBlock(self.next_index));
             }
         }
-        recorded.retain(|entry| is_match(&work, entry));
+        let others = recorded.extract_if(.., |entry| !is_match(&work, entry));
+        self.shared.other_hashes.lock().extend(others.map(|entry| entry.package.package_hash));
         Ok((work, recorded))
     }
 
