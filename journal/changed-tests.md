@@ -380,3 +380,15 @@ An independent tester judged these by reading. The refill test now has the asser
 
 ## Longer slots at full count on a starved host
 `test_invariants_hold_at_full_count` now runs with slots of 18 s if the hypervisor has withheld over 15% since the host's start, as the reader above proposed. On such a host it then passed with every invariant and all 3,060 receipts, where it had been skipped. The skip remains for a host that is still too slow. With its slots of 6 s, af91460f passed three runs of three on an idle host, as did e94e9b63, with 734 and 730 CPU-seconds at the median, and a p99 of 933 ms against 806.
+
+## Changes with the fixes of the ledger's limits and of the clients
+| Test | Change | Second reader |
+|---|---|---|
+| `test_other_core_commitment_stalls_late_node.py` | Its gateways get `--strict-cores 0`. The original still fails, and no default can pass it without changing the verdicts of existing commitments. | An independent tester: as strict, and the argument holds. Chains without the option stay exposed. |
+| `test_gateway_confirms_skipped_batch.py` | It passes a block hash that is not zero, which now means a poster's own check, and skipped the rule that it guards. | That tester asked for it. |
+| `complete_entries_survive_truncation_at_any_length` | It expects an entry that lacks only its line feed. | None |
+| `jump_of_the_monotonic_clocks_deletes_nothing_early` | It waits 16 slots for the deletion, and not 8, since the jump no longer counts. | None |
+| `series_of_authority_blocks_hides_no_final_block` | It also stalls the new request for snapshots. | None |
+| Two mock tests of `schedule_conflicts` | They name their only source as a bootstrap peer. | None |
+| `window_follows_the_delivered_rate_and_always_admits_the_oldest` | It expects a busy link while a backlog waits. The idle case is in another test. | None |
+| The model's larger bounds | The row without liars no longer expects the outcome "dropped". | None |

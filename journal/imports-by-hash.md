@@ -60,3 +60,16 @@ e29aff99, which also has the [shard claims](shard-claims.md) and the ledger's ch
 The control by root did not run there, so the cause is open: that host may have been too slow for either, or the claims may move shards in vain near saturation. Either way an overload of this scenario still feeds itself. Next, run root and hash in turn on one host, with and without the claims.
 
 On a host that lost about a quarter of its CPU time, the run by hash got 10 receipts, with up to 49,000 lookups per second, and the control did not start. So each retry of a package still adds its polls to an overload.
+
+## The claims are not the cause
+6e374812 ran on one steady host of 32 CPUs, without LTO, in this order. Every package got a receipt.
+
+| Imports | Within 1 s, at least 99% | p99, ms | Executor, ms per validator and second |
+|---|---|---|---|
+| By root | 100% | 572 | 38 |
+| By hash | 98.8% | 1,009 | 52 |
+| By hash, without claims | 95.8% | 1,086 | 52 |
+| By hash | 99.75% | 962 | 51 |
+| By hash, without claims | 99.9% | 890 | 51 |
+
+So the merged code is as good as the fix alone, and the scenario is at the host's limit. With LTO, on a host whose CPUs waited 477 s during the three runs, 19, 15 and 23% took under 1 s, and all got a receipt.

@@ -10,8 +10,34 @@ The project's own benchmark of `scenarios/outage.toml` showed it, on an otherwis
 
 No numbered invariant failed. On other hosts, and at least partly with LTO, e94e9b63 passed three runs of six, and 8d0d79b8 one of three. So **this is probably a regression,** although no run had both on one host.
 
-**Suspects,** none tested: the repair's [minimum share](../repair-under-load.md), which 1,023 validators take at once from a thirty-second of a CPU each; the wider polls of [restarted validators](restart-polls-are-slow.md), which have shown no gain; and the faster probes of [stalled downloads](read-misses-last-holders.md). [`repair-busy`](../repair-on-32-machines.md) points the same way.
+## The second look
+Each row is one run on one host of 32 CPUs at full count. The letters are hosts. Only C had LTO.
 
-The minimum share stays, because without it outages add up to a loss of data.
+| Host | Code | The host's CPUs waited, s | Dials per slot in slots 34 to 39 | Validators that never had a quorum | Light packages inside their slot |
+|---|---|---|---|---|---|
+| A | e94e9b63 | 86 | It had not ended after 520 s, where the others take 390 to 440. | | |
+| A | 6e374812 | 7 | 10,000 to 13,000 | 14 | 0.2% |
+| A | The same, repair without a minimum share and several times slower | 3 | 0 | 0 | 55% |
+| C | Repair eight times slower on this host | 613 | 7,000 to 13,000 | 40 | 0% |
+| D | 6e374812 with the [limit on handshakes](handshakes-starve-a-validator.md) | 3 | 0 | 0 | 25% |
+| D | The same | 18 | 0 | 0 | 9% |
+
+The validators without a quorum are half of the testbed's missing checks of restarts. One further run on each of C and D did not start, because validators were not connected after 81 s.
+
+**The regression is neither shown nor excluded,** since the release gave no result on host A.
+
+**A wrong guess** was that the repair's minimum share is the main cause. Dividing it among the validators of a host changed nothing visible, so that change was dropped. It multiplied the interval of `pace_repair` by the validators per host over 128. The runs fall into two kinds instead: with and without a lasting storm of dials.
+
+## What stands in the way
+| Slots after the return | The host's work, in the runs without that storm |
+|---|---|
+| 0 to 2 | 240,000 handshakes |
+| 3 to 5 | About 280,000 polls of the ledger's head (CE 226), since each returned validator asks a quorum |
+| 5 to 9 | 60,000 to 110,000 lookups (CE 205), untraced |
+| From 6 on | The builders' backlog of five slots, and the repair of 1.2 million shards |
+
+The scenario allows eight slots. The one run with a much slower repair recovered three slots sooner than the best other, so the minimum share probably costs that. It stays, because without it outages add up to a loss of data.
 
 **Test.** The scenario is an expected failure.
+
+**Untraced.** `repair-light` ran once on host C, which then lost about a quarter of its CPU time. It failed every bound but the success of its reads, and one validator exited unexpectedly. Its log was not kept.

@@ -21,5 +21,5 @@ def test_gateway_confirms_skipped_batch(cluster):
     if status != 200:
         require(not IS_CONTROL and b"--no-strict-nodes" in body, f"the put got {status}: {body}")
         return
-    reply = recover_payload(READER_PORT, body, int(time.time()))
+    reply = recover_payload(READER_PORT, body, int(time.time()), block_hash=bytes([1] * 32))
     assert "result" in reply, f"the put was confirmed, but a strict node gets {reply}"
