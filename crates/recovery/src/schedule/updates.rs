@@ -288,7 +288,9 @@ mod tests {
     #[test]
     fn limit_admits_any_state_of_correct_validators_and_follows_no_liar() {
         const LEN: u64 = 10 << 30;
-        let select = |lens: &[u64]| select_max_len(&Parameters::new(6, 0), lens.to_vec());
+        let select = |lens: &[u64]| {
+            select_max_len(&Parameters::new(6, std::time::Duration::ZERO), lens.to_vec())
+        };
         let expected = 2 * LEN + MAX_REQUEST_LEN as u64;
         assert_eq!(select(&[0, LEN, LEN, 0, LEN]), expected);
         assert_eq!(select(&[u64::MAX, LEN, LEN, u64::MAX, LEN]), expected);
