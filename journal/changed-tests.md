@@ -391,4 +391,5 @@ An independent tester judged these by reading. The refill test now has the asser
 | `series_of_authority_blocks_hides_no_final_block` | It also stalls the new request for snapshots. | None |
 | Two mock tests of `schedule_conflicts` | They name their only source as a bootstrap peer. | None |
 | `window_follows_the_delivered_rate_and_always_admits_the_oldest` | It expects a busy link while a backlog waits. The idle case is in another test. | None |
+| `full_disk_bounds_the_buffer_and_leaves_a_gap_…` | Its gap starts one block later, because a full buffer now keeps one more block. | None |
 | The model's larger bounds | The row without liars no longer expects the outcome "dropped". | None |

@@ -19,7 +19,7 @@ Each row is one run on one host of 32 CPUs at full count. The letters are hosts.
 | A | 6e374812 | 7 | 10,000 to 13,000 | 14 | 0.2% |
 | A | The same, repair without a minimum share and several times slower | 3 | 0 | 0 | 55% |
 | C | Repair eight times slower on this host | 613 | 7,000 to 13,000 | 40 | 0% |
-| D | 6e374812 with the [limit on handshakes](handshakes-starve-a-validator.md) | 3 | 0 | 0 | 25% |
+| D | 6e374812 with a [limit on handshakes, since replaced](handshakes-starve-a-validator.md) | 3 | 0 | 0 | 25% |
 | D | The same | 18 | 0 | 0 | 9% |
 
 The validators without a quorum are half of the testbed's missing checks of restarts. One further run on each of C and D did not start, because validators were not connected after 81 s.

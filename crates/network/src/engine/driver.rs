@@ -96,6 +96,7 @@ impl Driver {
         engine.driver_waker = None;
         // Receiving comes first, so that a stall of this process is not blamed on its peers.
         let is_socket_drained = self.receive(context, engine)?;
+        engine.has_unread_datagrams = !is_socket_drained;
         let now = get_now();
         engine.handle_deadlines(now);
         if !engine.is_closed {
@@ -169,16 +170,12 @@ impl Driver {
                 self.socket.poll_recv(context, &mut buffers, &mut metas)
             });
             let count = match poll {
-                Poll::Pending => {
-                    engine.receiving_since = None;
-                    return Ok(true);
-                }
+                Poll::Pending => return Ok(true),
                 // Some platforms report an ICMP error for an earlier datagram this way.
                 Poll::Ready(Err(error)) if error.kind() == io::ErrorKind::ConnectionReset => 0,
                 Poll::Ready(result) => result?,
             };
             let now = get_now();
-            engine.receiving_since.get_or_insert(now);
             let mut batches: ArrayVec<_, RECEIVE_BUFFER_COUNT> =
                 (metas.iter().zip(&mut buffers).take(count))
                     .map(|(meta, buffer)| (meta, &mut buffer[..meta.len]))

@@ -1,9 +1,6 @@
 //! Incoming datagrams and timeouts, and the events that they cause.
 
-use std::{
-    net::SocketAddr,
-    time::{Duration, Instant},
-};
+use std::{net::SocketAddr, time::Instant};
 
 use bytes::BytesMut;
 use quinn::udp::RecvMeta;
@@ -18,11 +15,6 @@ use crate::{congestion::Path, reordering::PacketFilter};
 const RETRY_THRESHOLD: usize = 256;
 /// Past this many, Initial packets are ignored and their senders retransmit later.
 const MAX_INCOMING_HANDSHAKES: usize = 1_024;
-/// A socket that has not been empty for this long has a backlog. Handshakes that were accepted as fast
-/// as they arrive would prolong it until they time out behind it, and their peers dial again.
-const MIN_BACKLOG_DURATION: Duration = Duration::from_secs(1);
-/// The time between two accepted handshakes during a backlog.
-const BACKLOG_ACCEPT_INTERVAL: Duration = Duration::from_millis(100);
 
 /// A received UDP payload. quinn decrypts `copy` in place, so a second attempt needs `original`.
 pub(super) struct Datagram<'a> {
@@ -136,18 +128,9 @@ impl Engine {
             self.quic.ignore(incoming);
             return None;
         }
-        let has_backlog =
-            self.receiving_since.is_some_and(|start| now >= start + MIN_BACKLOG_DURATION);
-        if (has_backlog || self.incoming_handshake_count >= RETRY_THRESHOLD) && incoming.may_retry()
-        {
+        if self.incoming_handshake_count >= RETRY_THRESHOLD && incoming.may_retry() {
             return self.quic.retry(incoming, buffer).ok();
         }
-        if has_backlog && self.accepted_at.is_some_and(|time| now < time + BACKLOG_ACCEPT_INTERVAL)
-        {
-            self.quic.ignore(incoming);
-            return None;
-        }
-        self.accepted_at = Some(now);
         let path = Path::new(self.uplink.get_link_rate(), now);
         let filter = PacketFilter::default();
         let config = self.settings.build_server(incoming.remote_address(), &path, &filter);

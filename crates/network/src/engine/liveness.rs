@@ -173,6 +173,11 @@ impl Connection {
         self.is_established && unanswered_since.is_none() && received_at + PING_INTERVAL <= now
     }
 
+    /// Returns whether the next `Action::Close` is that of `HANDSHAKE_TIMEOUT`.
+    fn is_handshake_running(&self) -> bool {
+        !self.is_established && !self.liveness.has_failed_callers()
+    }
+
     /// Returns when the connection next needs attention.
     pub fn get_deadline(&mut self, usage: Usage) -> Option<Deadline> {
         let action_deadline = self.get_next_action(usage).map(|(deadline, _)| deadline);
@@ -385,6 +390,11 @@ impl Engine {
                     }
                     None => self.close_connection(key, CloseReason::Unanswered, now),
                 }
+            }
+            // The peer's answer may be among them. A new handshake would only lengthen that queue.
+            Action::Close(_) if self.has_unread_datagrams && connection.is_handshake_running() => {
+                let liveness = &mut connection.liveness;
+                (liveness.used_at, liveness.first_received_at) = (now, Some(now));
             }
             Action::Close(reason) => self.close_connection(key, reason, now),
         }

@@ -79,10 +79,8 @@ pub(crate) struct Engine {
     reception: Option<Reception>,
     /// Accepted connections that are still handshaking.
     incoming_handshake_count: usize,
-    /// When the last of them began.
-    accepted_at: Option<Instant>,
-    /// Since when the socket has not been empty.
-    receiving_since: Option<Instant>,
+    /// Whether the socket was not empty when the driver last stopped reading it.
+    has_unread_datagrams: bool,
     /// Connections that may have events, packets or a new deadline.
     dirty_connections: VecDeque<ConnectionKey>,
     deadlines: Deadlines,
@@ -130,8 +128,7 @@ impl Engine {
             session_keys: HashMap::new(),
             reception: None,
             incoming_handshake_count: 0,
-            accepted_at: None,
-            receiving_since: None,
+            has_unread_datagrams: false,
             dirty_connections: VecDeque::new(),
             deadlines: Deadlines::default(),
             peers: PeerTable::default(),

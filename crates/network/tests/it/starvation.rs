@@ -1,7 +1,6 @@
 //! A validator that has too little CPU time for the handshakes of all its peers at once.
 
 use std::{
-    collections::BTreeSet,
     io::{self, IoSliceMut},
     net::SocketAddr,
     pin::Pin,
@@ -18,8 +17,7 @@ use coreguard_network::{
     },
 };
 use futures::FutureExt;
-use parking_lot::Mutex;
-use tokio::time::advance;
+use tokio::time::{advance, sleep};
 
 use crate::{
     echo::{create_config, get_details},
@@ -30,36 +28,17 @@ use crate::{
 const PEER_COUNT: u16 = 300;
 const DATAGRAM_COST: Duration = Duration::from_millis(20);
 
-/// Advances the clock for each datagram that it returns, and counts the handshakes that it answers.
+/// Advances the clock for each datagram that it returns.
 #[derive(Debug)]
-struct StarvedSocket {
-    socket: Arc<dyn AsyncUdpSocket>,
-    state: Mutex<State>,
-}
-
-#[derive(Debug, Default)]
-struct State {
-    /// The destinations of Initial packets.
-    answered_peers: BTreeSet<SocketAddr>,
-    /// How many of them were added since the last reception.
-    burst_len: usize,
-    max_burst_len: usize,
-}
+struct StarvedSocket(Arc<dyn AsyncUdpSocket>);
 
 impl AsyncUdpSocket for StarvedSocket {
     fn create_io_poller(self: Arc<Self>) -> Pin<Box<dyn UdpPoller>> {
-        self.socket.clone().create_io_poller()
+        self.0.clone().create_io_poller()
     }
 
     fn try_send(&self, transmit: &Transmit) -> io::Result<()> {
-        let state = &mut *self.state.lock();
-        // The long header of an Initial packet (RFC 9000, section 17.2.2), whatever its fixed bit.
-        if transmit.contents[0] & 0xb0 == 0x80 && state.answered_peers.insert(transmit.destination)
-        {
-            state.burst_len += 1;
-            state.max_burst_len = state.max_burst_len.max(state.burst_len);
-        }
-        self.socket.try_send(transmit)
+        self.0.try_send(transmit)
     }
 
     fn poll_recv(
@@ -68,28 +47,25 @@ impl AsyncUdpSocket for StarvedSocket {
         buffers: &mut [IoSliceMut],
         metas: &mut [RecvMeta],
     ) -> Poll<io::Result<usize>> {
-        let result = ready!(self.socket.poll_recv(context, buffers, metas));
-        self.state.lock().burst_len = 0;
+        let result = ready!(self.0.poll_recv(context, buffers, metas));
         advance(DATAGRAM_COST).now_or_never();
         Poll::Ready(result)
     }
 
     fn local_addr(&self) -> io::Result<SocketAddr> {
-        self.socket.local_addr()
+        self.0.local_addr()
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn validator_with_a_backlog_accepts_few_handshakes_at_a_time() {
+async fn handshakes_do_not_time_out_behind_the_backlog_of_their_socket() {
     let network = Network::new(1);
-    let socket = network.bind(0, create_link());
-    let socket = Arc::new(StarvedSocket { socket, state: Mutex::default() });
-    let starved = Endpoint::new(create_config(0, Role::Validator), socket.clone()).unwrap();
+    let socket = Arc::new(StarvedSocket(network.bind(0, create_link())));
+    let starved = Endpoint::new(create_config(0, Role::Validator), socket).unwrap();
     let peers = Vec::from_iter((1..=PEER_COUNT).map(|index| start_server(&network, index)));
     peers.iter().for_each(|peer| peer.set_validators(vec![get_details(&starved)]));
-    let is_connected = |peer: &Endpoint| peer.get_stats().connected_validators == 1;
-    wait_until(millis(600_000), || peers.iter().all(is_connected)).await;
-    // The first second of the backlog has 50 datagrams, and the next ones admit one in five.
-    let max_burst_len = socket.state.lock().max_burst_len;
-    assert!(max_burst_len <= 100, "{max_burst_len} handshakes were accepted at once");
+    sleep(Duration::from_secs(300)).await;
+    let dial_count: u64 = peers.iter().map(|peer| peer.get_stats().dial_count).sum();
+    assert!(dial_count < 2 * u64::from(PEER_COUNT), "the peers have dialed {dial_count} times");
+    assert!(peers.iter().all(|peer| peer.get_stats().connected_validators == 1));
 }

@@ -143,7 +143,7 @@ fn full_disk_bounds_the_buffer_and_leaves_a_gap_that_is_unknown_until_it_is_fill
         assert!(store.flush().is_err());
         peer.flush().unwrap();
     }
-    assert_eq!(store.list_gaps()[0], Gap { core: 1, indices: 15..20 });
+    assert_eq!(store.list_gaps()[0], Gap { core: 1, indices: 16..20 });
     let entries = [3, 17].map(|index| chain.events[1][index].entry);
     let outcomes = entries.map(|entry| find_outcome(&store, &entry));
     assert_eq!(outcomes, [Outcome::Certified(3), Outcome::Unknown]);
