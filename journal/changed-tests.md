@@ -386,10 +386,42 @@ An independent tester judged these by reading. The refill test now has the asser
 |---|---|---|
 | `test_other_core_commitment_stalls_late_node.py` | Its gateways get `--strict-cores 0`. The original still fails, and no default can pass it without changing the verdicts of existing commitments. | An independent tester: as strict, and the argument holds. Chains without the option stay exposed. |
 | `test_gateway_confirms_skipped_batch.py` | It passes a block hash that is not zero, which now means a poster's own check, and skipped the rule that it guards. | That tester asked for it. |
-| `complete_entries_survive_truncation_at_any_length` | It expects an entry that lacks only its line feed. | None |
-| `jump_of_the_monotonic_clocks_deletes_nothing_early` | It waits 16 slots for the deletion, and not 8, since the jump no longer counts. | None |
-| `series_of_authority_blocks_hides_no_final_block` | It also stalls the new request for snapshots. | None |
-| Two mock tests of `schedule_conflicts` | They name their only source as a bootstrap peer. | None |
-| `window_follows_the_delivered_rate_and_always_admits_the_oldest` | It expects a busy link while a backlog waits. The idle case is in another test. | None |
-| `full_disk_bounds_the_buffer_and_leaves_a_gap_…` | Its gap starts one block later, because a full buffer now keeps one more block. | None |
-| The model's larger bounds | The row without liars no longer expects the outcome "dropped". | None |
+| `complete_entries_survive_truncation_at_any_length` | It expects an entry that lacks only its line feed. | See below |
+| `jump_of_the_monotonic_clocks_deletes_nothing_early` | It waits 16 slots for the deletion, and not 8, since the jump no longer counts. | See below |
+| `series_of_authority_blocks_hides_no_final_block` | It also stalls the new request for snapshots. | See below |
+| Two mock tests of `schedule_conflicts` | They name their only source as a bootstrap peer. | See below |
+| `window_follows_the_delivered_rate_and_always_admits_the_oldest` | It expects a busy link while a backlog waits. The idle case is in another test. | See below |
+| `full_disk_bounds_the_buffer_and_leaves_a_gap_…` | Its gap starts one block later, because a full buffer now keeps one more block. | See below |
+| The model's larger bounds | The row without liars no longer expects the outcome "dropped". | See below |
+
+### An independent reader of those changes
+| Test | Verdict |
+|---|---|
+| `gateway/test_other_core_commitment_stalls_late_node.py` | **Weaker in its setup, with the same assertion.** Only the reading gateway gets `--strict-cores 0`, so both of its answers are now 418. The argument that no default can pass holds, and no earlier promise was withdrawn. But a chain with `--strict-from` alone still stalls, and that case has lost both its expected failure and its row in the README's known issues. Keep the original as an expected failure beside the new one. |
+| `client_waits_only_twice_for_the_stopped_rosters_of_twenty_pages` | **Weaker in its setup, and a promise was weakened with it.** The bound of 25 s is unchanged, but the only source is now a bootstrap peer. The test used to show that one remaining validator of `network.json` suffices. The operator guide now asks for bootstrap peers before two thirds have left, and not before the last one leaves. The README lists that regression with two expected failures, and a new test covers remaining validators that have the proofs. |
+| `only_source_of_old_pages_misleads_no_client_about_a_later_page` | **As strict for safety, and weaker for liveness** in the same way. The liar is now a bootstrap peer, which gives it more trust, and the client must still get the true schedule. |
+| `jump_of_the_monotonic_clocks_deletes_nothing_early` | **Weaker.** The upper bound has moved by eight slots, which is justified because the jump no longer counts. The lower bound has not moved, so the accepted interval has grown from 8 to 16 slots, and by reading the test would pass without the delay of deletion that it was written for. That delay is still needed if a leader lies after a jump. Only the record count of `failure_mode_10_expiry_under_load_delays_no_assurance` was seen to pin it. Assert that the shards remain at `expiry_slot + 15`. No promise was weakened. |
+| The random scenario: `exceed_quota` (not listed in the journal) | **As strict below seed 100, and weaker in frequency from there on.** The episode is skipped if `packages_per_slot` exceeds 8, which holds for about 59% of those seeds, so the default of 48 is never flooded. It ran only with a budget of 2 before. No promise was weakened. |
+| `snapshot_requests_of_one_validator_do_not_delay_those_of_another` and `validator_that_is_one_block_behind_gets_no_snapshot` (not listed) | **Unchanged, but weaker in effect.** They send `GetUpdate`, which validators now use only with peers of 0.4.0. They do not cover `GetUpdatePart`, which has its own branch in the server. Run both with each request. No promise was weakened. |
+| The random scenario: budgets, state limits and ledger episodes (not listed) | **Stricter from seed 100 on.** Earlier seeds keep their configuration. `fixed_seeds_break_no_promise` runs seeds 0 to 4, so it reaches none of the additions. |
+| The simulation's `get_group_quota` (not listed) | **As strict.** It gives the former value for a budget of 2, and otherwise scales with the budget. The tolerance of the check is unchanged. |
+| The simulation's ledger checker, `ClusterConfig`, the ledger's `fixture.rs`, `node.rs` and `correct_leaders.rs`, and the testbed's recorder (not listed) | **As strict.** They gain state limits, a flag or visibility, and the defaults keep the former behavior. The checker uses the same limits as the validators, and no invariant was removed. |
+| `gateway/test_gateway_confirms_skipped_batch.py` | **As strict.** A block hash of zero now skips the rule that this test guards, so the other hash is necessary. |
+| `recover_payload` in `checks/support/gateways.py` (not listed) | **As strict.** Its default is still zero. That is correct for the poster's check, and has no effect on `test_store_error_text_drops_nitro_batch.py`, whose reader has no strict rules. |
+| `series_of_authority_blocks_hides_no_final_block` | **As strict.** It stalls the new request in place of the old one, and not both as the journal says. It still asserts that the validator is behind, so an ineffective stall would fail it. |
+| `complete_entries_survive_truncation_at_any_length` | **Stricter.** It still compares exactly at every length, and now requires an entry that lacks only its line feed to survive. |
+| `window_follows_the_delivered_rate_and_always_admits_the_oldest` | **As strict.** One exact value follows the new definition of a busy link. A new test asserts the idle link, and the end of the busy state after 4 s. |
+| `full_disk_bounds_the_buffer_and_leaves_a_gap_that_is_unknown_until_it_is_filled` | **As strict.** The gap is still compared exactly, and its outcome must still be unknown. The buffer's bound has grown by one block on purpose. |
+| The model's `check_config` | **As strict.** The outcomes are still compared exactly, so a configuration without liars must now lack "dropped". The safety assertions are unchanged, and only one row of an ignored test has no liars. |
+| `chain_fills_an_uplink_that_needs_eight_seconds_for_a_block` and `jump_of_the_monotonic_clocks_ends_no_reads_early` (not listed) | **Stricter.** They are no longer expected failures, and their bodies and limits are unchanged. |
+| `silence_of_the_known_validators_lets_no_retired_key_mislead_a_client` (not listed) | **Stricter.** It is no longer an expected failure, and its body is unchanged. Its fix strengthens the promise for clients, but weakens one for validators that have a block: exactly a third of the keys can now mislead them, where more than a third were needed. The README says so, and lists no test for it. |
+| The 24 other system tests that have left the README's known issues (not listed) | **Stricter.** Each file still exists unchanged, and must now pass. No existing test was deleted or newly ignored, and no scenario file has changed. |
+| `trust_ends_one_period_after_the_time_of_the_last_head` (not listed) | **Stricter.** It adds a check of a header from the future, and advances the time by the same total as before. |
+| `strict_rules_leave_no_certificate_without_a_verdict`, `Exporter::check_usable` and the chain journal's test of removed descendants (not listed) | **Stricter.** Each keeps its assertions and gains more. |
+| The other unit tests of the chain journal, and those of `report_budget.rs`, the gateway's `reader.rs` and the archive's `s3.rs` (not listed) | **As strict.** They follow changed signatures with equivalent arguments, and expect the same values. |
+| `serve_records` and `run_with_rate` (not listed) | **As strict.** Each delegates to a more general function with arguments that change nothing. |
+| The mutation "list a backlog first" in `checks/ledger_mutations.py` (not listed) | **As strict.** It removes the same statement under its new variable name. |
+| `checks/entry_size.py` (not listed) | **As strict.** It measures sizes, and only limits its budget to what the ledger can list. |
+| All other changed test files, including `python/tests/test_chain.py` | They only gain tests, imports or modules. These verdicts cover 6e374812..4dcc02b3 by reading, and nothing was run. |
+
+Two of its verdicts were acted on. The original of the gateway's test is an expected failure again, as `test_other_core_stalls_chain_without_strict_cores.py`. The test of the clocks' jump now requires the shards until slot 15 after the expiry. Its other requests are open.

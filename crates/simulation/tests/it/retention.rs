@@ -93,10 +93,10 @@ fn jump_of_the_monotonic_clocks_deletes_nothing_early() {
         let expiry_slot = cluster.parameters().get_expiry_slot(packages[0].signed.anchor_slot);
         cluster.wait_slots(2).await;
         tokio::time::advance(cluster.parameters().slot_duration() * 8).await;
-        cluster.wait_for_slot(expiry_slot + 8 - 1).await;
-        assert!((0..9).all(|host| cluster.has_shards(host, &packages)), "deletion is early");
         // The jump does not count as retention, and deletion waits for eight more slots.
-        cluster.wait_slots(16).await;
+        cluster.wait_for_slot(expiry_slot + 16 - 1).await;
+        assert!((0..9).all(|host| cluster.has_shards(host, &packages)), "deletion is early");
+        cluster.wait_slots(8).await;
         assert!((0..9).all(|host| !cluster.has_shards(host, &packages)));
     });
 }
