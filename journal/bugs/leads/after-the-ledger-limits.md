@@ -108,3 +108,7 @@ Not tried: power loss, lying validators, wrong clocks, real Prometheus rules, mo
 - Unexplained, 1 of 3 runs with validators of 0.4.0: after a recovery of four of six keys, neither client fetched an earlier package (`scratch/rec-old.log`). A survivor may have lacked its shard.
 - Not run: the 2^20 bounds, closures of over 32,768 entries, forged records, clock jumps, forks, rollbacks to 0.3.0, slow links, full event buffers, and the bounded state's last changes.
 `scratch/` has the exploratory tests and logs.
+
+## The fixes of followers, reads and files
+- By reading: a Python `Journal` opened before a daemonizing fork has /dev/null in the child, so appends fail and `remove_file` silently removes nothing.
+- Not run: the authority's wait for a quota (read only), the 150 s batch deadline, WebSocket batches, fork locks, followers at the start of retention or on an archive.

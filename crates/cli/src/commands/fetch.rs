@@ -102,12 +102,21 @@ pub async fn run(command: Command) -> Result<Report> {
                 )
             };
             let (mut contents, mut package, mut is_certified) = read_package(&guarantee).await?;
-            // A dropped package can have the segments root of a certified one.
-            if is_certified == Some(false)
+            let check_holders = async |guarantee: &VerifiedGuarantee,
+                                       is_certified: Option<bool>| {
+                match is_certified.is_some() || args.allow_uncertified {
+                    true => Ok(true),
+                    false => client.confirm_shard_holders(guarantee).await,
+                }
+            };
+            let mut has_holders = check_holders(&guarantee, is_certified).await?;
+            // A dropped or undecided package can have the segments root of a certified one.
+            if (is_certified == Some(false) || !has_holders)
                 && let Some(exporter) = args.package.find_durable_exporter(client).await
             {
                 guarantee = exporter;
                 (contents, package, is_certified) = read_package(&guarantee).await?;
+                has_holders = check_holders(&guarantee, is_certified).await?;
             }
             ensure!(
                 is_certified != Some(false) || args.allow_uncertified,
@@ -116,7 +125,7 @@ pub async fn run(command: Command) -> Result<Report> {
             );
             if is_certified.is_none() {
                 ensure!(
-                    args.allow_uncertified || client.confirm_shard_holders(&guarantee).await?,
+                    has_holders,
                     "too few validators hold the package, so it may expire and its builder may \
                      replace it; retry, or pass its --receipt or --allow-uncertified"
                 );
