@@ -15,6 +15,8 @@ The project's own runs of [`outage.toml`](outage-recovery-on-one-host.md) showed
 | 20 | 1,483; 79 | 360; 300 | 1,574; 78 |
 | 40 | 1,131; 198 | 548; 210 | |
 
+**Result.** None of three runs of the scenario had the storm, and every returned validator reached a quorum. They ran on another host than the earlier ones, and the scenario still fails.
+
 **The first attempt** accepted only ten validated handshakes per second during a backlog. Two runs of the scenario had no storm with it, but in this model, where an ignored dial costs as much as an accepted one, it made the livelock worse.
 
 **What remains.** A dialer that has got a Retry still gives up after 15 s, and at 40 ms per datagram the model never has all peers connected at once. Under a lasting flood, half-open handshakes stay until the socket is empty at one of their deadlines.

@@ -21,6 +21,9 @@ Each row is one run on one host of 32 CPUs at full count. The letters are hosts.
 | C | Repair eight times slower on this host | 613 | 7,000 to 13,000 | 40 | 0% |
 | D | 6e374812 with a [limit on handshakes, since replaced](handshakes-starve-a-validator.md) | 3 | 0 | 0 | 25% |
 | D | The same | 18 | 0 | 0 | 9% |
+| E | 4dcc02b3, in which [no handshake times out behind a backlog](handshakes-starve-a-validator.md) | 55 | 0 | 0 | 23% |
+| E | The same | 4 | 0 | 0 | 58% |
+| E | The same | 12 | 0 | 0 | 52% |
 
 The validators without a quorum are half of the testbed's missing checks of restarts. One further run on each of C and D did not start, because validators were not connected after 81 s.
 
@@ -36,7 +39,7 @@ The validators without a quorum are half of the testbed's missing checks of rest
 | 5 to 9 | 60,000 to 110,000 lookups (CE 205), untraced |
 | From 6 on | The builders' backlog of five slots, and the repair of 1.2 million shards |
 
-The scenario allows eight slots. The one run with a much slower repair recovered three slots sooner than the best other, so the minimum share probably costs that. It stays, because without it outages add up to a loss of data.
+The scenario allows eight slots. On host E, all packages but at most one were inside their slot again after 16, 13 and 14. The run with a much slower repair was no better than those, so the minimum share stays, also because without it outages add up to a loss of data.
 
 **Test.** The scenario is an expected failure.
 
